@@ -41,8 +41,8 @@ pub use shadows::{
 };
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
 pub use status::{
-    ProgramInfo, Repairs, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WorkerStatus, WrongClock,
-    ZoneStatus,
+    ProgramInfo, Repairs, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WindowEnd, WorkerStatus,
+    WrongClock, ZoneStatus,
 };
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{

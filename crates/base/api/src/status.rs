@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::ClusterId;
+use tidewater_model::{Bounds, ClusterId, Window};
 use utoipa::ToSchema;
 
 use crate::{Health, LastBackup, Orders, Skipped};
@@ -106,6 +106,10 @@ pub struct Status {
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.
     pub window_s: Option<u32>,
+    /// Which dates that window takes, as of now. It is null without a window, and while it ends at the present and the
+    /// clocks agree on none.
+    #[serde(default)]
+    pub window_end: Option<WindowEnd>,
     /// The time from which the window is counted, in Unix seconds.
     pub stream_time: u32,
     /// Whether that is later than any insert's, because it was moved on while memory was full.
@@ -135,6 +139,36 @@ pub struct Status {
     /// risen to it. Each replica has a series, and begins another when its workers change or recover.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rises: BTreeMap<String, Vec<u64>>,
+}
+
+impl Status {
+    /// The dates that the cluster takes. `None` where [`window_end`](Self::window_end) is.
+    pub fn bounds(&self) -> Option<Bounds> {
+        let WindowEnd { until, is_now, lead_s: lead, has_calls, take_old_calls } = self.window_end?;
+        let (window, stream_time) = (Window::new(self.window_s?), self.stream_time);
+        Some(Bounds { window, until, is_now, lead, stream_time, has_calls, take_old_calls })
+    }
+}
+
+/// Where the window ends. A call is refused if it is dated after that, or would have left the window by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WindowEnd {
+    /// In Unix seconds.
+    pub until: u32,
+    /// Whether that is the present, and moves on with it. Otherwise only `tidewater advance` moves it.
+    pub is_now: bool,
+    /// How many seconds after the present a call may be dated. It is 0 for a fixed date.
+    pub lead_s: u32,
+    /// Whether the cluster has been sent a call. From then on, `until` can only be raised.
+    pub has_calls: bool,
+    /// Whether calls are taken that will have left the window by `until`, as in a replay.
+    pub take_old_calls: bool,
+}
+
+impl From<Bounds> for WindowEnd {
+    fn from(Bounds { until, is_now, lead, has_calls, take_old_calls, .. }: Bounds) -> Self {
+        Self { until, is_now, lead_s: lead, has_calls, take_old_calls }
+    }
 }
 
 /// What has become of the losses of workers, over the cluster's whole life.

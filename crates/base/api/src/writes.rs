@@ -77,7 +77,7 @@ pub struct ImportEnd {
 pub struct PartOfImport {
     /// The position that `/v1/imports/begin` answered with.
     pub import: Option<u64>,
-    /// The sender has checked its dates. No call then waits, or is refused for being far from stream time.
+    /// The sender has left out the calls that are older than the window. Any that have become so since are then taken.
     #[serde(default)]
     pub trust_times: bool,
 }

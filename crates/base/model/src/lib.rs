@@ -3,6 +3,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod activity;
+mod bounds;
 mod chunk_copy;
 mod cluster_id;
 pub mod export;
@@ -25,6 +26,7 @@ mod window;
 pub use activity::{
     Activity, ActivityContents, ActivityEditor, ActivityTotals, Bucket, Edited, LastingActivity, Link, RecentCall,
 };
+pub use bounds::{Bounds, OutOfBounds, Until, date};
 pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use fields::{CallKind, CallRecord, Fields, GivenFields};

@@ -21,7 +21,7 @@ use tidewater_api::{
     Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status,
     StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
+use tidewater_model::{Batch, Bounds, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -29,6 +29,10 @@ use crate::{Alerts, Credentials, Download, Error, Log, Pin};
 
 /// A chunk is tens of megabytes, which go to the store and back.
 const CHUNK_LIMIT: Duration = Duration::from_secs(120);
+
+/// A gateway that has just started takes a moment to read the clocks.
+const CLOCKS_PATIENCE: Duration = Duration::from_secs(10);
+const CLOCKS_POLL: Duration = Duration::from_millis(100);
 
 const RECOMPUTATION_LIMIT: Duration = Duration::from_secs(1_200);
 /// A gateway may work this long at explaining every member of a ring.
@@ -107,6 +111,11 @@ impl Client {
     /// Returns once the whole batch is durable.
     pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
         self.write_as(batch, PartOfImport::default()).await
+    }
+
+    /// The same for a batch whose calls were within the [bounds](Self::bounds). None is refused for having aged since.
+    pub async fn write_trusting_times(&self, batch: &Batch) -> Result<Position, Error> {
+        self.write_as(batch, PartOfImport { trust_times: true, ..PartOfImport::default() }).await
     }
 
     /// The same for a batch with flags, clears or unflags. Each mark keeps the reason, as does the audit log.
@@ -367,6 +376,22 @@ impl Client {
     /// The same, with how many alerts each threshold would have raised.
     pub async fn status_with_rises(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
         self.session.read("/v1/status", &[("rises", "true")], wanted).await
+    }
+
+    /// The dates that the cluster takes, or `None` if it has no window. While its clocks agree on no time, this waits a
+    /// little, and then fails with an error that is [temporary](Error::is_temporary).
+    pub async fn bounds(&self) -> Result<Option<Bounds>, Error> {
+        let began = tokio::time::Instant::now();
+        loop {
+            let status = self.status(Wanted::LATEST).await?.value;
+            if status.window_s.is_none() || status.window_end.is_some() {
+                return Ok(status.bounds());
+            }
+            if began.elapsed() >= CLOCKS_PATIENCE {
+                return Err(Error::ClocksInDoubt);
+            }
+            tokio::time::sleep(CLOCKS_POLL).await;
+        }
     }
 
     /// The last state that some gateway knows, for when none can confirm that its own is the latest. Unlike any other
@@ -649,5 +674,6 @@ impl Client {
 }
 
 fn part_of(path: &str, PartOfImport { import, trust_times }: PartOfImport) -> String {
-    import.map_or_else(|| path.into(), |import| format!("{path}?import={import}&trust_times={trust_times}"))
+    let import = import.map(|import| format!("&import={import}")).unwrap_or_default();
+    format!("{path}?trust_times={trust_times}{import}")
 }

@@ -24,6 +24,12 @@ pub enum Error {
     )]
     #[allow(missing_docs)]
     OtherCluster { expected: ClusterId, found: ClusterId },
+    /// The cluster's window ends at the present, and it cannot tell when that is.
+    #[error(
+        "the machines' clocks do not agree, with each other or with the last time that the cluster knew, so it cannot \
+         tell where its window ends. If they are right, as after a long stop, run `tidewater advance now`"
+    )]
+    ClocksInDoubt,
     /// The answer is not one that a gateway would give.
     #[error("unexpected answer: {0}")]
     Unexpected(String),
@@ -33,7 +39,7 @@ impl Error {
     /// Whether the same request might succeed later.
     pub fn is_temporary(&self) -> bool {
         match self {
-            Self::Unreachable { .. } => true,
+            Self::Unreachable { .. } | Self::ClocksInDoubt => true,
             // 502 and 504 come from a proxy in front of a gateway.
             Self::Refused(problem) => matches!(problem.status, 408 | 429 | 502..=504),
             Self::Setup(_) | Self::OtherCluster { .. } | Self::Unexpected(_) => false,

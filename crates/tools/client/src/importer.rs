@@ -35,7 +35,7 @@ impl Importer {
         }
     }
 
-    /// For rows whose dates have been checked. None then waits, or is refused for being far from stream time.
+    /// For rows that were within the cluster's [bounds](Client::bounds). None is then refused for having aged since.
     pub fn trusting_times(self) -> Self {
         Self { trust_times: true, ..self }
     }

@@ -66,6 +66,10 @@ pub async fn status(
     status.checkpoints_failing |= cluster.are_checkpoints_failing();
     status.region = numbering.name();
     status.present = reader.agreed_time();
+    status.window_end = reader.present(Duration::ZERO).await.filter(|_| status.window_s.is_some()).map(|present| {
+        let (until, lead_s) = (present.now, present.time_max - present.now);
+        api::WindowEnd { until, is_now: true, lead_s, has_calls: status.stream_time > 0, take_old_calls: true }
+    });
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
         status.workers = describe_workers(&layout, &summary);
@@ -208,6 +212,7 @@ fn describe(
         sick_at_work: control.sick_at_work().map(|(name, state)| (name.clone(), state.name().into())).collect(),
         orders: super::admin::describe(control.orders()),
         window_s: layout.epoch.settings.window,
+        window_end: None,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
         stream_time_live: summary.stream_time.is_live,
