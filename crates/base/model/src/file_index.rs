@@ -106,7 +106,7 @@ mod tests {
 
     fn file() -> KnownFile {
         let index = Some(FileIndex { earliest: 8, latest: 9, line: 10 });
-        KnownFile { name: "n".into(), versions: vec![VERSION], samples: None, index, claim: None }
+        KnownFile { name: "n".into(), versions: vec![VERSION], provenance: None, samples: None, index, claim: None }
     }
 
     fn last() -> IndexSegment {
@@ -137,6 +137,20 @@ mod tests {
         assert_eq!(*SEGMENT.open(&SEGMENT.encode(&last())).unwrap(), [0x91, 0xA1, 0x0F, 6, 7, 1, 0, 1, 1, 2, 3, 4]);
         let record = Record::Source(SourceChange::Files { based_on: 4, files: vec![(source, file())] });
         assert!(crate::record::RECORD.open(&record.encode()).unwrap().ends_with(&[6, 7, 3, 8, 9, 10, 0]));
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn a_files_provenance_keeps_its_layout() {
+        let source = Source::new("f").unwrap();
+        let mut provenance = crate::Provenance { folder: 1, contents: [(2, 3)].into(), ..Default::default() };
+        provenance.reading.insert("a".into(), "b".into());
+        provenance.early_lines.push(4..5);
+        provenance.lean_on(&source);
+        let files = vec![(source, KnownFile { provenance: Some(provenance), ..file() })];
+        let record = Record::Source(SourceChange::Files { based_on: 4, files });
+        let layout = [6, 7, 5, 1, 1, 1, b'a', 1, b'b', 1, 2, 3, 1, 4, 5, 1, 1, b'f', 0, 0, 1, 8, 9, 10, 0];
+        assert!(crate::record::RECORD.open(&record.encode()).unwrap().ends_with(&layout));
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
 }

@@ -3,6 +3,9 @@
 //! Neither changes the graph. The first decides when results show, and the second is kept for later importers, so that
 //! they can tell a new file from one that has grown or been edited.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{FileIndex, IndexRun, Source, Time};
@@ -26,9 +29,9 @@ impl Import {
 }
 
 /// What is remembered of a file. Its rows are consecutive ids of one source.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KnownFile {
-    /// What it was called when it was last imported. This is only for messages.
+    /// What it was called when it was last imported. A file of that name with only some of its rows is an edit.
     pub name: String,
     /// Its first version and its latest few, shortest first. Each begins with the one before.
     pub versions: Vec<FileVersion>,
@@ -38,6 +41,54 @@ pub struct KnownFile {
     pub index: Option<FileIndex>,
     /// The rows that may be sent. A file of release 0.1.0 has none, and all of its rows may.
     pub claim: Option<RowClaim>,
+    /// How it was imported. Earlier releases did not keep this.
+    pub provenance: Option<Provenance>,
+}
+
+/// How a file was imported, beyond what the hash of its calls shows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// A hash of the path of its folder.
+    pub folder: u64,
+    /// The options by which its latest version was read, by their long names. One that takes no value has an empty one.
+    pub reading: BTreeMap<String, String>,
+    /// For the versions of so many rows, a hash of their calls with weights and fields, which no order of the rows changes.
+    pub contents: BTreeMap<u64, u32>,
+    /// The first lines that were rejected for dates after the window's end. Time would make good rows of them.
+    pub early_lines: Vec<Range<u64>>,
+    /// The files that have calls which this one has left out. If one of those were taken back, both would lose them.
+    pub leans_on: BTreeSet<Source>,
+    /// Whether it may lean on any other file too, because they were too many to list, or an earlier release left rows out.
+    pub leans_on_unlisted: bool,
+}
+
+impl Provenance {
+    /// The most bytes that the options of a reading take, with a separator each.
+    pub const READING_BYTES_MAX: usize = 1024;
+    /// The most stretches of early lines that are kept.
+    pub const EARLY_RANGES_MAX: usize = 16;
+    /// The most files that are listed as leaned on.
+    pub const LEANS_ON_MAX: usize = 16;
+
+    /// Notes that rows are left out because this file has them.
+    pub fn lean_on(&mut self, file: &Source) {
+        if self.leans_on.len() < Self::LEANS_ON_MAX {
+            self.leans_on.insert(file.clone());
+        }
+        self.leans_on_unlisted |= !self.leans_on.contains(file);
+    }
+
+    /// What counts against [`Self::READING_BYTES_MAX`].
+    pub fn reading_bytes(reading: &BTreeMap<String, String>) -> usize {
+        reading.iter().map(|(name, value)| name.len() + value.len() + 1).sum()
+    }
+
+    fn is_bounded(&self) -> bool {
+        Self::reading_bytes(&self.reading) <= Self::READING_BYTES_MAX
+            && self.contents.len() <= KnownFile::VERSIONS_MAX
+            && self.early_lines.len() <= Self::EARLY_RANGES_MAX
+            && self.leans_on.len() <= Self::LEANS_ON_MAX
+    }
 }
 
 /// The first so many rows of a file, which have been compared with other files and indexed, and may now be sent.
@@ -126,7 +177,7 @@ impl FileSamples {
 mod layout {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{FileIndex, FileSamples, FileVersion, KnownFile, RowClaim, RowSample};
+    use super::{FileIndex, FileSamples, FileVersion, KnownFile, Provenance, RowClaim, RowSample};
 
     #[derive(Serialize, Deserialize)]
     #[serde(remote = "KnownFile")]
@@ -136,6 +187,7 @@ mod layout {
         samples: Option<FileSamples>,
         index: Option<FileIndex>,
         claim: Option<RowClaim>,
+        provenance: Option<Provenance>,
     }
 
     #[derive(Serialize, Deserialize)]
@@ -145,12 +197,17 @@ mod layout {
         RowsAndRuns(FileSamples),
         Indexed(FileIndex, Option<FileSamples>),
         Claimed(RowClaim, Option<FileIndex>, Option<FileSamples>),
+        WithProvenance(Provenance, Option<RowClaim>, Option<FileIndex>, Option<FileSamples>),
     }
 
     impl Serialize for KnownFile {
         fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
             if to.is_human_readable() {
                 return Readable::serialize(self, to);
+            }
+            if let Self { name, versions, samples, index, claim, provenance: Some(provenance) } = self {
+                let stored = Stored::WithProvenance(provenance.clone(), claim.clone(), *index, samples.clone());
+                return (name, versions, stored).serialize(to);
             }
             let stored = match (self.claim.clone(), self.index, self.samples.clone()) {
                 (Some(claim), index, samples) => Stored::Claimed(claim, index, samples),
@@ -170,13 +227,16 @@ mod layout {
             }
             let (name, versions, stored) = Deserialize::deserialize(from)?;
             let (claim, index, samples) = match stored {
+                Stored::WithProvenance(provenance, claim, index, samples) => {
+                    return Ok(Self { name, versions, samples, index, claim, provenance: Some(provenance) });
+                }
                 Stored::Forgotten => (None, None, None),
                 Stored::Rows(calls, lines) => (None, None, Some(FileSamples { calls, lines, runs: Vec::new() })),
                 Stored::RowsAndRuns(samples) => (None, None, Some(samples)),
                 Stored::Indexed(index, samples) => (None, Some(index), samples),
                 Stored::Claimed(claim, index, samples) => (Some(claim), index, samples),
             };
-            Ok(Self { name, versions, samples, index, claim })
+            Ok(Self { name, versions, samples, index, claim, provenance: None })
         }
     }
 }
@@ -237,11 +297,17 @@ impl KnownFile {
             && (1..=Self::VERSIONS_MAX).contains(&self.versions.len())
             && self.samples.iter().all(FileSamples::is_bounded)
             && self.claim.iter().all(is_sound)
+            && self.provenance.iter().all(Provenance::is_bounded)
     }
 
     /// How many rows its latest version has.
     pub fn rows(&self) -> u64 {
         self.versions.last().map_or(0, |version| version.rows)
+    }
+
+    /// The hash of the calls, weights and fields of its version of so many rows, unless an earlier release imported that.
+    pub fn contents(&self, rows: u64) -> Option<u32> {
+        self.provenance.as_ref()?.contents.get(&rows).copied()
     }
 
     /// The runs of its index.

@@ -31,7 +31,7 @@ pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use fields::{CallKind, CallRecord, Fields, GivenFields};
 pub use file_index::{FileIndex, IndexSegment};
-pub use import::{FileSamples, FileVersion, Import, KnownFile, RowClaim, RowSample, SampledLine};
+pub use import::{FileSamples, FileVersion, Import, KnownFile, Provenance, RowClaim, RowSample, SampledLine};
 pub use inserts::{FieldColumn, Inserts};
 pub use leap::{Dating, Sender, TimeBasis};
 pub use mark_note::MarkNote;

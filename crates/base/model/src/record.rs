@@ -437,6 +437,7 @@ mod tests {
         let file = crate::KnownFile {
             name: "n".into(),
             versions: vec![crate::FileVersion { rows: 5, hash: [6, 7] }],
+            provenance: None,
             samples: Some(crate::FileSamples { calls: sample(10), lines: sample(20), runs: Vec::new() }),
             index: None,
             claim: None,

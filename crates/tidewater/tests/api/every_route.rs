@@ -111,6 +111,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
             let file = KnownFile {
                 name: long[..KnownFile::NAME_BYTES_MAX].into(),
                 versions: vec![version; 8],
+                provenance: None,
                 samples: None,
                 index,
                 claim: Some(RowClaim { lines: vec![line; RowClaim::LINES_MAX], ..RowClaim::default() }),

@@ -39,6 +39,7 @@ fn false_file(source: &Source, root: Option<NodeRef>) -> ImportedFiles {
     let file = KnownFile {
         name: "false".into(),
         versions: vec![FileVersion { rows: 1, hash: [0; 2] }],
+        provenance: None,
         samples: None,
         index: Some(FileIndex { earliest: 0, latest: u32::MAX, line: 0 }),
         claim: root.map(claim),
@@ -71,7 +72,8 @@ async fn a_file_whose_samples_the_leader_has_forgotten_is_still_known_by_its_row
     let client = cluster.client();
     for record in 0..KnownFile::SAMPLED_MAX.div_ceil(KnownFile::PER_RECORD_MAX) {
         let versions = vec![FileVersion { rows: 1, hash: [0; 2] }];
-        let file = KnownFile { name: "later".into(), versions, samples: None, index: None, claim: None };
+        let file =
+            KnownFile { name: "later".into(), versions, provenance: None, samples: None, index: None, claim: None };
         let files =
             (0..KnownFile::PER_RECORD_MAX).map(|it| (Source::new(format!("{record}.{it}")).unwrap(), file.clone()));
         client.note_files(&ImportedFiles { based_on: u64::MAX, files: files.collect() }).await.unwrap();

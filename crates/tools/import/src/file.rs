@@ -286,6 +286,7 @@ impl CheckedFile {
         KnownFile {
             name,
             versions: Vec::from_iter(self.version()),
+            provenance: None,
             samples: None,
             index: self.index(),
             claim: Some(RowClaim { has_ids: self.has_ids(), lines: self.lines.clone(), ..RowClaim::default() }),

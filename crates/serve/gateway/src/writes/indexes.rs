@@ -259,7 +259,14 @@ mod tests {
     fn a_token_has_a_budget_of_runs_and_may_always_give_some_up() {
         let file = |runs| {
             let claim = Some(RowClaim { runs: vec![IndexRun::default(); runs], ..RowClaim::default() });
-            KnownFile { name: "calls".into(), versions: Vec::new(), samples: None, index: None, claim }
+            KnownFile {
+                name: "calls".into(),
+                versions: Vec::new(),
+                provenance: None,
+                samples: None,
+                index: None,
+                claim,
+            }
         };
         let source = |name: &str| Source::new(name).unwrap();
         let known = KnownFiles::from([(source("import:old"), owned(file(RUNS_PER_TOKEN_MAX + 2)))]);
@@ -288,6 +295,7 @@ mod tests {
         let old = KnownFile {
             name: "calls".into(),
             versions: vec![FileVersion { rows: 2, hash: [0; 2] }],
+            provenance: None,
             samples: None,
             index: Some(FileIndex { earliest: 10, latest: 11, line: 0 }),
             claim: None,

@@ -173,7 +173,10 @@ mod tests {
     fn file(number: u64) -> Vec<(Source, KnownFile)> {
         let samples = Some(FileSamples::default());
         let claim = Some(RowClaim { rows: 100, ..RowClaim::default() });
-        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples, index: None, claim })]
+        vec![(
+            source(number),
+            KnownFile { name: "calls".into(), versions: vec![], provenance: None, samples, index: None, claim },
+        )]
     }
 
     #[test]

@@ -105,7 +105,14 @@ mod tests {
         for part in 0..3 {
             let rows = 2 * part + 2;
             let claim = Some(RowClaim { rows, seq_offset, ..RowClaim::default() });
-            let file = KnownFile { name: "calls".into(), versions: vec![], samples: None, index: None, claim };
+            let file = KnownFile {
+                name: "calls".into(),
+                versions: vec![],
+                provenance: None,
+                samples: None,
+                index: None,
+                claim,
+            };
             steps.push(Step::Change(SourceChange::Files { based_on: u64::MAX, files: vec![(source.clone(), file)] }));
             steps.extend((rows - 2..rows).map(|number| Step::Row { number, seq: number + seq_offset }));
             if closings >> part & 1 == 1 {
