@@ -1,7 +1,7 @@
 //! Callers' activities, as `docs/fields.md` defines them. Nothing is capped until they are read.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::{ActivityContents, Bucket, CallKind, Edge, Fields, Link, RecentCall, Time, VertexId};
 
@@ -70,6 +70,31 @@ impl Activities {
     }
 }
 
+/// A caller's different handsets, in whatever forms they were logged.
+pub(crate) fn handsets(activity: &ActivityContents) -> BTreeSet<u64> {
+    activity.handsets.iter().map(|link| handset(link.value)).collect()
+}
+
+fn handset(number: u64) -> u64 {
+    let printed = number.to_string();
+    let digits = if printed.starts_with('1') { format!("0{printed}") } else { printed };
+    let padded = format!("{number:015}");
+    let is_made_up = padded.len() == 15
+        && (&padded[3..8] == "00000" || padded[..7] == padded[1..8] || padded.starts_with("12345678"));
+    match digits.len() {
+        14 => {}
+        15 if digits.ends_with('0') && !is_made_up => {}
+        16 if !is_made_up => {}
+        _ => return number,
+    }
+    let passes_luhn = |imei: &String| {
+        let weighted = imei.bytes().zip([1, 2].into_iter().cycle()).map(|(digit, weight)| (digit - b'0') * weight);
+        weighted.map(|it| it / 10 + it % 10).sum::<u8>() % 10 == 0
+    };
+    let imei = (0..10).map(|last| format!("{}{last}", &digits[..14])).find(passes_luhn);
+    imei.and_then(|imei| imei.parse().ok()).expect("one last digit fits")
+}
+
 fn tally(bucket: &mut Bucket, src: VertexId, call: RecentCall) {
     bucket.records_by_hour[(call.time % 86_400 / 3600) as usize] += 1;
     bucket.seconds += u64::from(call.duration);
@@ -103,4 +128,22 @@ fn remove_ended(activity: &mut ActivityContents, window: Window, src: VertexId) 
     activity.handsets.retain(|link| counts(link.time));
     activity.cells.retain(|link| counts(link.time));
     activity.recent.retain(|call| !window.has_reached(recent_until(window, src, call)));
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn the_engine_knows_a_handset_by_the_same_number() {
+        let round = (0..20).flat_map(|power| {
+            [1, 2, 35, 11_111_111, 12_345_678, 99_999_999].map(|it| 10_u64.pow(power).saturating_mul(it))
+        });
+        let near_round = round.flat_map(|number| number.saturating_sub(20)..number.saturating_add(20));
+        for number in (0..50_000).map(|seed| mix(seed) >> (seed % 30)).chain(near_round) {
+            assert_eq!(handset(number), Fields::handset(number), "{number}");
+        }
+    }
 }

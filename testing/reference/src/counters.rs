@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_model::{ActivityContents, Bucket, CallKind, RecentCall};
 
 use crate::Snapshot;
+use crate::activity::handsets;
 
 const COUNT_MAX: u64 = 16_777_215;
 
@@ -18,7 +19,7 @@ pub fn activity_totals(activity: &ActivityContents) -> [u64; 8] {
         sum(&|bucket| bucket.unanswered),
         sum(&|bucket| bucket.seconds),
         sum(&|bucket| bucket.texts),
-        activity.handsets.len() as u64,
+        handsets(activity).len() as u64,
         activity.cells.len() as u64,
         activity.buckets.len() as u64,
         each(&records).into_iter().max().unwrap_or(0),

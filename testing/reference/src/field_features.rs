@@ -58,7 +58,7 @@ impl Caller<'_> {
             "short_share" if seconds == 0 => 0,
             "short_share" => share(sum(|it| it.short_calls), answered()),
             "mean_seconds" => scaled(seconds / answered().max(1)),
-            "handsets" => self.activity.handsets.len() as u64,
+            "handsets" => crate::activity::handsets(self.activity).len() as u64,
             "cells" => self.activity.cells.len() as u64,
             "days" => buckets().count() as u64,
             "span_days" => {

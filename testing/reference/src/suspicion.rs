@@ -320,7 +320,7 @@ pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
     let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
     let activity = |v: usize| graph.activities().get(&graph.vertices()[v]);
     let own = graph.for_each_vertex(|v| Some(trees.see_activity(graph.vertices()[v], activity(v)?, graph.window()?)));
-    let handsets = |v: usize| activity(v).into_iter().flat_map(|it| &it.handsets).map(|link| link.value);
+    let handsets = |v: usize| activity(v).into_iter().flat_map(crate::activity::handsets);
     let mut users = BTreeMap::<u64, Vec<usize>>::new();
     if trees.reads_shared_handsets() {
         (0..own.len()).for_each(|v| handsets(v).for_each(|handset| users.entry(handset).or_default().push(v)));

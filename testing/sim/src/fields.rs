@@ -62,5 +62,11 @@ fn draw(call: Edge, rng: &mut Rng) -> Option<Fields> {
         imei: Some(rng.u64(..24).wrapping_sub(1)),
         cell: Some(rng.u64(..12) << 20),
     };
-    given.resolve().filter(|_| call.weight == 1 && rng.u8(..8) > 0)
+    // Older releases logged a handset in whichever form it came.
+    let in_some_form = |fields: Fields| {
+        let identity = 35_209_900_176_100 + fields.imei % 8;
+        let forms = [identity, 10 * identity, 100 * identity + 7, Fields::handset(identity)];
+        Fields { imei: if fields.imei % 2 == 1 { forms[(call.dst % 4) as usize] } else { fields.imei }, ..fields }
+    };
+    given.resolve().map(in_some_form).filter(|_| call.weight == 1 && rng.u8(..8) > 0)
 }

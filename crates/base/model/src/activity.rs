@@ -25,6 +25,7 @@ pub use self::bucket::Bucket;
 pub use self::contents::ActivityContents;
 pub use self::editor::{ActivityEditor, Edited};
 pub use self::links::Link;
+use self::links::StoredLink;
 use self::recent::PackedCall;
 pub use self::recent::RecentCall;
 use crate::{Time, VertexId, Window};
@@ -121,7 +122,7 @@ impl LastingActivity<'_> {
     /// In order.
     #[inline]
     pub fn handsets(&self) -> impl Iterator<Item = u64> {
-        links::unpack(self.sections.handsets, 0).map(|link| link.value)
+        links::handsets(self.sections.handsets, 0).map(|link| link.value)
     }
 
     /// In order.
@@ -191,13 +192,35 @@ impl<'a> Activity<'a> {
     /// The handsets that it has called from, in the order of their values.
     pub fn handsets(self) -> impl Iterator<Item = Link> {
         let sections = self.sections();
-        self.links(sections.handsets, sections.first_tick)
+        self.dated(links::handsets(sections.handsets, sections.first_tick))
+    }
+
+    /// The same as they are kept, where one handset may still be in several forms.
+    fn kept_handsets(self) -> impl Iterator<Item = Link> {
+        let sections = self.sections();
+        self.dated(links::unpack(sections.handsets, sections.first_tick))
+    }
+
+    /// Whether no handset can have been dropped for want of room. Their count does not tell, since several forms of one
+    /// may each have taken a place.
+    pub fn has_all_handsets(self) -> bool {
+        self.kept_handsets().count() < Self::HANDSETS_MAX
     }
 
     /// The same for cells.
+    pub fn has_all_cells(self) -> bool {
+        self.cells().count() < Self::CELLS_MAX
+    }
+
+    /// The same for recent calls.
+    pub fn has_all_recent(self) -> bool {
+        self.recent().len() < Self::RECENT_CALLS_MAX
+    }
+
+    /// The cells that it has called from, in the order of their values.
     pub fn cells(self) -> impl Iterator<Item = Link> {
         let sections = self.sections();
-        self.links(sections.cells, sections.first_tick)
+        self.dated(links::unpack(sections.cells, sections.first_tick))
     }
 
     /// The calls that ended less than an hour ago and are still in the window. The first of them stays longest.
@@ -229,9 +252,8 @@ impl<'a> Activity<'a> {
         totals
     }
 
-    fn links(self, bytes: &'a [u8], first_tick: u64) -> impl Iterator<Item = Link> {
-        links::unpack(bytes, first_tick)
-            .map(move |link| Link { value: link.value, time: self.window.earliest_call(self.caller, link.tick) })
+    fn dated(self, links: impl Iterator<Item = StoredLink>) -> impl Iterator<Item = Link> {
+        links.map(move |link| Link { value: link.value, time: self.window.earliest_call(self.caller, link.tick) })
     }
 
     #[inline]

@@ -38,7 +38,7 @@ pub struct Fields {
     pub kind: CallKind,
     /// A text counts as answered.
     pub is_answered: bool,
-    /// The caller's handset, or 0 if that is unknown.
+    /// The caller's [handset](Self::handset), or 0 if that is unknown. An older log has it as it was written.
     pub imei: u64,
     /// The caller's cell, or 0 if that is unknown.
     pub cell: u64,
@@ -135,7 +135,7 @@ impl GivenFields {
             duration: if is_text { 0 } else { self.duration.unwrap_or(0).try_into().unwrap_or(u16::MAX) },
             kind,
             is_answered: is_text || self.answered.unwrap_or(self.duration != Some(0)),
-            imei: self.imei.unwrap_or(0),
+            imei: self.imei.map_or(0, Fields::handset),
             cell: self.cell.unwrap_or(0),
         })
     }

@@ -10,6 +10,7 @@ pub mod export;
 mod fields;
 mod file_index;
 pub mod format;
+mod handset;
 pub mod hash;
 mod import;
 mod inserts;

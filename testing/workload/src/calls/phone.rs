@@ -12,7 +12,7 @@ pub(super) const FIRST_JUNK_IMEI: u64 = 123_456_789_012_345;
 
 /// The id of the handset that a generator stands for.
 pub(super) fn imei(mut handset: Rng) -> u64 {
-    FIRST_IMEI + handset.word() % IMEIS
+    Fields::handset(FIRST_IMEI + handset.word() % IMEIS)
 }
 
 #[derive(Clone, Copy, Debug)]

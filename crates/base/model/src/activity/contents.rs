@@ -4,7 +4,8 @@ use super::links::{self, StoredLink};
 use super::{Activity, Bucket, Link, RecentCall, varint};
 use crate::{Time, VertexId, Window};
 
-/// All that an [`Activity`] holds, in the orders in which that gives it.
+/// All that an [`Activity`] holds, in the orders in which that gives it. Handsets are in the forms in which they were
+/// logged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct ActivityContents {
@@ -18,7 +19,7 @@ impl From<Activity<'_>> for ActivityContents {
     fn from(activity: Activity<'_>) -> Self {
         Self {
             buckets: activity.buckets().collect(),
-            handsets: activity.handsets().collect(),
+            handsets: activity.kept_handsets().collect(),
             cells: activity.cells().collect(),
             recent: activity.recent().collect(),
         }

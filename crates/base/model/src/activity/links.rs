@@ -1,7 +1,7 @@
 //! The handsets or the cells that a caller has used.
 
-use super::varint;
-use crate::{Time, Window};
+use super::{Activity, varint};
+use crate::{Fields, Time, Window};
 
 const TICK_BITS: u32 = Window::TICKS.ilog2();
 /// The bits of a link's first byte that are left for its value.
@@ -56,4 +56,26 @@ pub(super) fn unpack(mut bytes: &[u8], first_tick: u64) -> impl Iterator<Item = 
         value = value.wrapping_add(varint::take(&mut bytes) << LOW_BITS | first >> TICK_BITS);
         Some(StoredLink { tick: first_tick + first % Window::TICKS as u64, value })
     })
+}
+
+/// Each [handset](Fields::handset) once, with the latest use of any of its forms.
+///
+/// Older logs and checkpoints have handsets as they were written. They are joined here and not in the bytes, because the
+/// cap has already dropped some by those forms: a checkpoint that was rewritten would differ from a replay of its log.
+#[inline]
+pub(super) fn handsets(bytes: &[u8], first_tick: u64) -> impl Iterator<Item = StoredLink> {
+    let mut links = [StoredLink { tick: 0, value: 0 }; Activity::HANDSETS_MAX];
+    let (mut count, mut is_changed) = (0, false);
+    for (link, kept) in links.iter_mut().zip(unpack(bytes, first_tick)) {
+        *link = StoredLink { value: Fields::handset(kept.value), ..kept };
+        is_changed |= *link != kept;
+        count += 1;
+    }
+    if is_changed {
+        let mut joined = Vec::new();
+        links[..count].iter().for_each(|&link| add(&mut joined, link, Activity::HANDSETS_MAX));
+        count = joined.len();
+        links[..count].copy_from_slice(&joined);
+    }
+    links.into_iter().take(count)
 }

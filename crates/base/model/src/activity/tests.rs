@@ -55,6 +55,28 @@ fn the_bytes_depend_on_neither_the_order_of_the_calls_nor_their_waves() {
 }
 
 #[test]
+fn handsets_that_were_logged_in_several_forms_are_read_as_one_with_its_latest_use() {
+    const IMEI: u64 = 352_099_001_761_481;
+    let window = Window::new(604_800);
+    let logged = |(day, imei): (Time, u64)| {
+        let call = calls(0, 1, 1)[0];
+        CallRecord { time: START + day * 86_400, fields: crate::Fields { imei, ..call.fields }, ..call }
+    };
+    let forms = [IMEI, IMEI + 8, IMEI - 1, IMEI / 10 * 100 + 7, IMEI / 10];
+    let bytes = add_in_waves(window, &Vec::from_iter((0..).zip(forms).map(logged)), 1);
+    let activity = Activity::new(CALLER, window, &bytes);
+    let days = Vec::from_iter(activity.buckets().map(|(time, _)| time));
+    let expected = [Link { value: IMEI, time: days[4] }, Link { value: IMEI + 8, time: days[1] }];
+    assert_eq!(Vec::from_iter(activity.handsets()), expected);
+    assert_eq!((activity.totals().handsets, activity.has_all_handsets()), (2, true));
+
+    let versions = Vec::from_iter((0..20).map(|version| logged((0, IMEI / 10 * 100 + version))));
+    let bytes = add_in_waves(window, &versions, 1);
+    let activity = Activity::new(CALLER, window, &bytes);
+    assert_eq!((activity.totals().handsets, activity.has_all_handsets()), (1, false));
+}
+
+#[test]
 fn the_largest_bucket_fits_its_section() {
     let mut bytes = Vec::new();
     let largest = Bucket {

@@ -37,7 +37,9 @@ impl Input<'_> {
 
     pub(super) fn for_each_handset(self, visit: impl FnMut(u64)) {
         match self {
-            Self::Call(_, fields) => fields.iter().map(|it| it.imei).filter(|&imei| imei != 0).for_each(visit),
+            Self::Call(_, fields) => {
+                fields.iter().map(|it| Fields::handset(it.imei)).filter(|&imei| imei != 0).for_each(visit)
+            }
             Self::Activity(activity) => activity.handsets().map(|link| link.value).for_each(visit),
         }
     }
