@@ -8,7 +8,6 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
 use super::claims::Configuration;
-use super::lost_writes::LostWrites;
 use super::past_programs::PastPrograms;
 use super::replica::{Checkpoint, Declaration};
 use super::state::ControlState;
@@ -180,7 +179,7 @@ impl ControlState {
             return;
         }
         if !has_begun {
-            self.lost_writes = LostWrites::default();
+            (self.lost_writes, self.dates) = Default::default();
         }
         if restoration.is_complete {
             self.cluster = Some(restoration.cluster);

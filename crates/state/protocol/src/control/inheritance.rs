@@ -30,6 +30,7 @@ impl Inheritance {
             declared: _,
             skipped: _,
             time_note: _,
+            dates: _,
             lost_writes: _,
             // These follow from the backup's records.
             chunks: _,

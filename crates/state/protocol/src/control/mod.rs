@@ -40,6 +40,8 @@ mod terms;
 mod time_note;
 pub(crate) mod version_14;
 mod version_15;
+mod version_16;
+mod window_end;
 mod witnesses;
 mod worker_status;
 
@@ -70,5 +72,6 @@ pub use self::state::{ControlRecord, ControlState, Orders, SkipError};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
 pub use self::terms::Transition;
 pub use self::time_note::TimeNote;
+pub use self::window_end::{AdvanceError, WindowEnd};
 pub use self::witnesses::Handover;
 pub use self::worker_status::{WorkerStatus, WorkerStatuses};

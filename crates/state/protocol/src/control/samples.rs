@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use super::scenes::every_kind_of_record;
 use super::state::{ControlRecord, ControlState, RECORD};
-use crate::control::{version_14, version_15};
+use crate::control::{version_14, version_15, version_16};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/control/samples");
 const ADVICE: &str = "The layout of control records has changed. Raise its version, and run `cargo test --workspace --lib \
@@ -35,10 +35,14 @@ fn every_sample_is_read_and_those_of_this_version_are_written_as_they_were() {
                 assert_eq!(old.map(|old| format!("{old:?}")).as_deref(), Ok(*meaning), "{FROZEN}");
             }
             let record = ControlRecord::decode(&bytes).unwrap_or_else(|error| panic!("{error}. {ADVICE}"));
-            if bytes[RECORD.tag.len()] == version_15::VERSION {
-                let blank = format!("{:?}", ControlState::default());
-                let added = &blank[blank.find(", renumbered_epoch").unwrap()..];
-                assert_eq!(format!("{record:?}").replace(added, " }"), *meaning);
+            for (version, first_added) in
+                [(version_15::VERSION, ", renumbered_epoch"), (version_16::VERSION, ", dates")]
+            {
+                if bytes[RECORD.tag.len()] == version {
+                    let blank = format!("{:?}", ControlState::default());
+                    let added = &blank[blank.find(first_added).unwrap()..];
+                    assert_eq!(format!("{record:?}").replace(added, " }"), *meaning);
+                }
             }
             if bytes[RECORD.tag.len()] == RECORD.version {
                 assert!(describe(&record) == format!("{digits}\n{meaning}\n"), "{ADVICE}: {record:?}");

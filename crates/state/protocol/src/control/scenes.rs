@@ -249,6 +249,11 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::InheritLosses { cluster: saved.epoch.cluster, positions: [24].into() },
         ControlRecord::Replaced(saved.epoch.cluster),
         ControlRecord::LaterLeapHold { cutoff: 20, leap: Some(19) },
+        ControlRecord::WindowEnd {
+            revision: 1,
+            end: super::WindowEnd { until: tidewater_model::Until::Date(25), has_calls: true },
+        },
+        ControlRecord::OldCalls { revision: 2, coordinator: "c:7402".into(), are_taken: true },
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

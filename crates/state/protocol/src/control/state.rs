@@ -36,16 +36,17 @@ use super::shadows::{Served, Trial};
 use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
+use super::window_end::{Dates, WindowEnd};
 use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
-use crate::control::{compression, version_14, version_15};
+use crate::control::{compression, version_14, version_15, version_16};
 use crate::epoch::{Epoch, Member};
 use crate::record_id::RecordId;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
 use crate::term::Amendment;
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 16 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 17 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +167,10 @@ pub enum ControlRecord {
     Replaced(ClusterId),
     /// As [`ControlRecord::LeapHold`], for a later leap that operators are told of while the first is still held.
     LaterLeapHold { cutoff: Position, leap: Option<Position> },
+    /// Says where the window ends. The first record of a revision wins.
+    WindowEnd { revision: u64, end: WindowEnd },
+    /// A coordinator has started with another `take_old_calls` than at its last start. It shares those revisions.
+    OldCalls { revision: u64, coordinator: Address, are_taken: bool },
 }
 
 /// Why a position may not be skipped.
@@ -332,6 +337,8 @@ pub struct ControlState {
     pub(super) replaced_at: Option<Position>,
     /// The checkpoints that are kept from before a later leap than that of `leap_hold`.
     pub(super) later_leap_hold: LeapHold,
+    /// Which dates calls may have. Version 16 lacks the fields from here on.
+    pub(super) dates: Dates,
 }
 
 impl ControlRecord {
@@ -346,6 +353,9 @@ impl ControlRecord {
         let record = compression::decompress(bytes)?;
         if RECORD.at_version(version_15::VERSION).labels(&record) {
             return version_15::decode(&record);
+        }
+        if RECORD.at_version(version_16::VERSION).labels(&record) {
+            return version_16::decode(&record);
         }
         RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &record)
     }
@@ -525,6 +535,10 @@ impl ControlState {
             }
             ControlRecord::LaterLeapHold { cutoff, leap } => {
                 self.later_leap_hold = self.changed_hold(&self.later_leap_hold, cutoff, leap)
+            }
+            ControlRecord::WindowEnd { revision, end } => self.dates.set_end(revision, end),
+            ControlRecord::OldCalls { revision, coordinator, are_taken } => {
+                self.dates.note_start(revision, coordinator, are_taken)
             }
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),

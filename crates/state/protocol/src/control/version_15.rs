@@ -3,7 +3,7 @@
 //! Version 16 has only added kinds of record after the last, and fields at the end of a snapshot. The test of
 //! `samples/15.txt` fails if anything else changes.
 
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{FormatError, append};
 
 use super::state::{ControlRecord, ControlState, RECORD};
 
@@ -15,5 +15,5 @@ pub(super) fn decode(record: &[u8]) -> Result<ControlRecord, FormatError> {
     let ControlState { renumbered_epoch, starts, kept, need, past_amendments, replaced_at, later_leap_hold, .. } =
         ControlState::default();
     append(&mut payload, &(renumbered_epoch, starts, kept, need, past_amendments, replaced_at, later_leap_hold));
-    take(&mut &*payload).map_err(|_| FormatError::Malformed(RECORD.name))
+    super::version_16::decode_payload(payload)
 }
