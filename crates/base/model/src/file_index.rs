@@ -145,11 +145,11 @@ mod tests {
         let source = Source::new("f").unwrap();
         let mut provenance = crate::Provenance { folder: 1, contents: [(2, 3)].into(), ..Default::default() };
         provenance.reading.insert("a".into(), "b".into());
-        provenance.early_lines.push(4..5);
+        provenance.early_lines.insert(4);
         provenance.lean_on(&source);
         let files = vec![(source, KnownFile { provenance: Some(provenance), ..file() })];
         let record = Record::Source(SourceChange::Files { based_on: 4, files });
-        let layout = [6, 7, 5, 1, 1, 1, b'a', 1, b'b', 1, 2, 3, 1, 4, 5, 1, 1, b'f', 0, 0, 1, 8, 9, 10, 0];
+        let layout = [6, 7, 5, 1, 1, 1, b'a', 1, b'b', 1, 2, 3, 1, 4, 1, 1, b'f', 0, 0, 1, 8, 9, 10, 0];
         assert!(crate::record::RECORD.open(&record.encode()).unwrap().ends_with(&layout));
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }

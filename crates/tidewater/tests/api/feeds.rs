@@ -319,7 +319,7 @@ async fn bad_records_are_set_aside(kafka: &Kafka) {
     }
     let no_number =
         "`dst` is not a whole number from 0 to 2^64-1, or a phone number with its + (give --region for national ones)";
-    let early = "its time is too far ahead of the cluster's clock";
+    let early = "its time is too far ahead, after the end of the window";
     let expected = [
         format!("lines|1|0|kafka:lines:1|{no_number}|{}", bad[0]),
         "lines|2|0|kafka:lines:2|it has 1 columns, not 4|".into(),

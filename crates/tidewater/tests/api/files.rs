@@ -113,7 +113,10 @@ fn a_command_whose_reader_has_gone_ends_as_it_would_have() {
 #[test]
 fn run_and_train_take_a_wrong_date_for_a_bad_row_as_an_import_does() {
     // The first is far ahead of many calls, and the second ahead of the clock.
-    for (calls, date) in [(3_000, "2024-03-04T10:15:00Z"), (3, "2102-03-04T10:15:00Z")] {
+    for (calls, date, rejects) in [
+        (3_000, "2024-03-04T10:15:00Z", "--rejects bad --until 1700003000"),
+        (3, "2102-03-04T10:15:00Z", "--rejects bad"),
+    ] {
         let ring =
             String::from_iter((0..calls).map(|id| format!("{id},{},{}\n", (id + 1) % calls, 1_700_000_000 + id)));
         let folder = Folder::with(&[("calls", &format!("src,dst,time\n{ring}1,2,{date}\n")), ("flags", "id\n1\n2\n")]);
@@ -121,7 +124,7 @@ fn run_and_train_take_a_wrong_date_for_a_bad_row_as_an_import_does() {
             let (code, printed) = folder.run(&format!("{command} --edges calls --flags flags --window 7d --out out"));
             assert!(code == 1 && printed.contains(date), "{command}: {printed}");
         }
-        for (option, code, subscribers) in [("--rejects bad", 3, calls), ("--trust-times", 0, 2)] {
+        for (option, code, subscribers) in [(rejects, 3, calls), (&format!("--until {date}"), 0, 2)] {
             assert_eq!(folder.run(&format!("run --edges calls --window 7d --out out {option}")).0, code);
             assert_eq!(folder.read("out").lines().count(), 1 + subscribers);
         }

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
-use tidewater_client::Importer;
-use tidewater_model::{Import, Record, SourceChange};
+use tidewater_client::{ImportedFiles, Importer};
+use tidewater_model::{Import, KnownFile, Record, SourceChange};
 
 use super::*;
 
@@ -303,6 +303,16 @@ async fn importers_that_race_with_versions_of_one_file_count_each_row_once() {
     // A version that comes after a longer one is refused.
     let accepted = importers.map(|(rows, mut importer)| if importer.wait().unwrap().success() { rows } else { 0 });
     assert_eq!((calls_in(&cluster).await.len(), accepted[5]), (4_005, 4_005));
+}
+
+/// Leaves the known files as an earlier release would have, which did not keep how they were imported.
+pub async fn forget_provenance(cluster: &Cluster) {
+    let client = cluster.client();
+    let end = client.log_end().await.unwrap().position;
+    let files = client.sources(None, end).await.unwrap().into_iter().filter_map(|it| Some((it.source, it.file?)));
+    let files = files.map(|(source, file)| (source, KnownFile { provenance: None, ..file })).collect();
+    let position = client.note_files(&ImportedFiles { based_on: u64::MAX, files }).await.unwrap();
+    client.sources(None, position).await.unwrap();
 }
 
 pub fn write_calls(cluster: &Cluster, name: &str, numbers: impl Iterator<Item = u64>) {

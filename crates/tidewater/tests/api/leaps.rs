@@ -138,24 +138,3 @@ async fn the_log_is_trimmed_past_two_leaps_and_both_ways_back_stay_until_the_tim
     let store = cluster.dir().join("data/store");
     eventually("the copies to be collected", async || !restore::files(&store).iter().any(is_copy)).await;
 }
-
-#[tokio::test]
-async fn an_import_refuses_a_few_rows_that_would_empty_the_graph_or_sets_them_aside() {
-    let cluster = start(&["--workers=1", "--window=7d"]).await;
-    let today = now();
-    let rows = (0..1000).map(|src| format!("{src},5000,{}\n", if src % 400 == 0 { today } else { today - 30 * DAY }));
-    std::fs::write(cluster.dir().join("calls"), "src,dst,time\n".to_owned() + &String::from_iter(rows)).unwrap();
-    for options in [&["import", "calls"][..], &["import", "--bulk", "calls"]] {
-        let refusal = run(&cluster, options).unwrap_err();
-        assert!(["(3 in all)", "--trust-times", "line 2"].iter().all(|words| refusal.contains(words)), "{refusal}");
-    }
-    assert_eq!(edges(&cluster).await.len(), 0);
-
-    assert!(run(&cluster, &["import", "--rejects", "rejects", "calls"]).unwrap_err().contains("Imported 997 rows"));
-    assert_eq!(edges(&cluster).await.len(), 997);
-    std::fs::write(cluster.dir().join("later"), format!("src,dst,time\n1,2,{today}\n")).unwrap();
-    await_position(&cluster, cluster.client().log_end().await.unwrap().position).await;
-    assert!(run(&cluster, &["import", "later"]).unwrap_err().contains("--trust-times"));
-    run(&cluster, &["import", "--trust-times", "later"]).unwrap();
-    assert_eq!(edges(&cluster).await.len(), 1);
-}

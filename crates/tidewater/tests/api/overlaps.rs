@@ -132,8 +132,10 @@ async fn a_copy_that_is_edited_or_read_with_other_options_is_refused() {
     assert_imported(&cluster, &["monday"]);
     let rewritten = fs::read_to_string(cluster.dir().join("monday")).unwrap().replace(",1,", ", 3,");
     fs::write(cluster.dir().join("rewritten"), &rewritten).unwrap();
-    assert_refused(&cluster, &["rewritten"], "4,999 rows are also in monday");
-    assert_imported(&cluster, &["rewritten", "--same-calls", "--bulk"]);
+    assert_refused(&cluster, &["rewritten", "--same-calls"], "with other fields or weights");
+    write_calls(&cluster, "reversed", (1..5_000).rev());
+    assert_refused(&cluster, &["reversed"], "4,999 rows are also in monday");
+    assert_imported(&cluster, &["reversed", "--same-calls", "--bulk"]);
     write_calls(&cluster, "edited", (1_000..6_000).rev());
     for options in [&["--src", "dst", "--dst", "src"][..], &["--time", "dst", "--same-calls"]] {
         for file in ["monday", "edited"] {
@@ -144,24 +146,22 @@ async fn a_copy_that_is_edited_or_read_with_other_options_is_refused() {
 }
 
 #[tokio::test]
-async fn a_record_with_an_id_counts_once_though_it_is_corrected_and_equal_calls_need_no_question() {
+async fn a_record_with_an_id_counts_once_and_equal_calls_with_other_ids_need_no_question() {
     let cluster = start(&OPTIONS).await;
     let write =
         |name: &str, rows: &str| fs::write(cluster.dir().join(name), format!("ref,cell,src,dst,time\n{rows}")).unwrap();
     write("monday", "1,a,1,2,10\nx-2,b,1,2,10\n1,c,1,2,10\n");
-    assert!(assert_imported(&cluster, &["monday", "--id", "ref"]).contains("1 rows were left out"));
+    assert!(assert_imported(&cluster, &["monday", "--id", "ref", "--same-calls"]).contains("1 rows were left out"));
     // The same calls under other ids are not the same file.
     write("tuesday", "3,a,1,2,10\n4,b,1,2,10\n5,c,1,2,10\n");
     write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n");
     assert_refused(&cluster, &["tuesday", "wednesday", "--id", "ref"], "1 row has the id of another call in tuesday");
-    assert!(
-        assert_imported(&cluster, &["tuesday", "wednesday", "--id", "ref", "--corrected-numbers"])
-            .contains("2 rows were left out")
-    );
+    let (code, said) = import(&cluster, &["tuesday", "wednesday", "--id", "ref", "--rejects", "corrections"]);
+    assert!(code == 3 && said.contains("2 bad rows"), "{said}");
     write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n6,a,3,4,21\n7,a,3,4,20\n");
-    assert_imported(&cluster, &["wednesday", "--id", "ref", "--anyway"]);
+    assert_eq!(import(&cluster, &["wednesday", "--id", "ref", "--anyway", "--rejects", "more"]).0, 3);
     write("another", "x-2,a,7,8,99999\n");
-    assert_refused(&cluster, &["another", "--id", "ref", "--corrected-numbers"], "the id of another call in monday");
+    assert_refused(&cluster, &["another", "--id", "ref", "--same-calls"], "the id of another call in monday");
     assert_eq!(edges(&cluster).await, [[1, 2, 5, 0], [3, 4, 2, 0]]);
 
     // Where either file has no ids, only the calls can be compared.
@@ -171,15 +171,15 @@ async fn a_record_with_an_id_counts_once_though_it_is_corrected_and_equal_calls_
     assert_imported(&cluster, &["thursday"]);
     assert_refused(&cluster, &["thursday", "--id", "ref"], "1 row is also in thursday");
     assert_imported(&cluster, &["thursday", "--id", "ref", "--same-calls"]);
-    write("friday", "8,b,5,6,31\n");
-    assert_imported(&cluster, &["friday", "--id", "ref"]);
-    assert_eq!(total_weight(&cluster).await, 8);
+    write("friday", "9,b,7,8,31\n8,b,5,6,30\n");
+    assert_imported(&cluster, &["friday", "--id", "ref", "--same-calls"]);
+    assert_eq!(total_weight(&cluster).await, 9);
 }
 
 #[tokio::test]
 async fn importers_that_race_with_overlapping_files_count_each_row_once() {
     let cluster = start(&OPTIONS).await;
-    for (first, option) in [(1, ["--same-calls", "--bulk"]), (10_001, ["--id", "src"])] {
+    for (first, option) in [(1, ["--same-calls", "--bulk"]), (10_001, ["--same-calls", "--id=src"])] {
         let importers = Vec::from_iter((0..5).map(|number| {
             let name = format!("calls-{first}-{number}");
             write_calls(&cluster, &name, (first + 1_000 * number..).take(6_000));

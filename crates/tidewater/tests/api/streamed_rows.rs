@@ -99,7 +99,7 @@ async fn a_row_is_refused_while_its_call_waits_for_a_leap() {
     let position = apply(&cluster, "early", &[insert(1, 2, 1, LATER)]).await;
     assert!(cluster.client().status(Wanted::including(position)).await.unwrap().value.waiting_calls.is_some());
     write_rows(&cluster, "calls", &format!("1,2,{LATER}\n"));
-    assert_refused(&cluster, &["calls", "--trust-times"], "another writer may have sent this call");
+    assert_refused(&cluster, &["calls"], "another writer may have sent this call");
 }
 
 #[tokio::test]

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use fastrand::Rng;
+use itertools::Itertools;
 use parquet::data_type::Int64Type;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use super::imports::import;
+use super::imports::{forget_provenance, import};
 use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight};
 use super::*;
 
@@ -31,21 +32,49 @@ async fn a_field_that_different_calls_share_is_refused_as_an_id() {
     assert_refused(&cluster, &["other-switch", "--id=id"], "2 rows have the ids of other calls in monday");
     write(&cluster, "monday", "1,1,2,10\n2,3,4,11\n1,1,9,10\n3,3,4,12\n");
     for option in ["--finished", "--same-calls", "--anyway"] {
-        assert_refused(&cluster, &["monday", "--id=id", option], "give --corrected-numbers");
+        assert_refused(&cluster, &["monday", "--id=id", option], "set them aside with --rejects");
     }
-    assert_imported(&cluster, &["monday", "--id=id", "--corrected-numbers"]);
-    assert_eq!(total_weight(&cluster).await, 5);
+    assert!(import(&cluster, &["monday", "--id=id", "--corrected-numbers"]).1.contains("--rejects FILE"));
+    // A file that has such a record in its middle goes on growing.
+    for (rejects, rows, weight) in [("first", "", 5), ("second", "", 5), ("third", "4,3,4,13\n", 6)] {
+        write(&cluster, "monday", &format!("1,1,2,10\n2,3,4,11\n1,1,9,10\n3,3,4,12\n{rows}"));
+        let (code, said) = import(&cluster, &["monday", "--id=id", "--rejects", rejects]);
+        assert_eq!((code, total_weight(&cluster).await), (3, weight), "{said}");
+        assert!(fs::read_to_string(cluster.dir().join(rejects)).unwrap().ends_with("\"1,1,9,10\"\n"));
+    }
 }
 
-/// One call that was exported twice makes the same files, and must count once.
+/// A record comes again with each of its parts changed or not, in its own file or another, and under every option.
 #[tokio::test]
-#[should_panic = "pass for one"]
-async fn open_bug_two_calls_with_one_id_between_the_same_numbers_pass_for_one() {
+async fn a_known_id_leaves_a_row_out_only_if_its_call_is_the_same_and_the_user_says_so() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "first", "1,1,2,1000\n");
+    assert_imported(&cluster, &["first", "--id=id"]);
+    for again in ["1,9,2,1000", "1,1,9,1000", "1,1,2,1001", "1,1,2,173800", "1,2,1,1000", "1,1,2,1000"] {
+        write(&cluster, "other", &format!("2,5,6,1000\n{again}\n"));
+        write(&cluster, "first", &format!("1,1,2,1000\n{again}\n"));
+        for (file, option) in
+            ["other", "first"].into_iter().cartesian_product(["--finished", "--anyway", "--same-calls"])
+        {
+            match (again, option) {
+                ("1,1,2,1000", "--same-calls") => _ = assert_imported(&cluster, &[file, "--id=id", option]),
+                ("1,1,2,1000", _) => assert_refused(&cluster, &[file, "--id=id", option], "with the same id"),
+                _ => assert_refused(&cluster, &[file, "--id=id", option], "has the id of another call"),
+            }
+        }
+    }
+    assert_eq!(total_weight(&cluster).await, 2);
+}
+
+/// One call that was exported twice makes the same files, so only the user can tell.
+#[tokio::test]
+async fn two_calls_with_one_id_between_the_same_numbers_do_not_pass_for_one() {
     let cluster = start(&OPTIONS).await;
     write(&cluster, "one-switch", "1,1,2,10\n2,3,4,11\n");
     write(&cluster, "other-switch", "1,1,2,10\n3,5,6,12\n");
-    assert_imported(&cluster, &["one-switch", "other-switch", "--id=id"]);
-    assert_eq!(total_weight(&cluster).await, 4, "the two calls pass for one");
+    assert_refused(&cluster, &["one-switch", "other-switch", "--id=id"], "with --anyway and without --id");
+    assert_imported(&cluster, &["one-switch", "other-switch", "--anyway"]);
+    assert_eq!(total_weight(&cluster).await, 4);
 }
 
 #[tokio::test]
@@ -68,6 +97,7 @@ async fn rows_that_were_set_aside_and_mended_count_once_and_such_rows_that_are_n
     };
     let good = "1,1,2,10\n1,3,4,10\n";
     assert_eq!([job("calls", good), job("mended", "7,5,6,10\n")], [0, 0]);
+    forget_provenance(&cluster).await;
     assert_eq!([job("calls", &format!("7.5,5,6,10\n{good}")), job("calls", &format!("{good}7.5,5,6,10\n"))], [3, 3]);
     assert_eq!(job("calls", &format!("{good}NULL,7,8,10\n")), 0);
     assert_eq!(total_weight(&cluster).await, 4);
@@ -155,6 +185,7 @@ async fn a_file_that_was_imported_under_the_earlier_rules_counts_once() {
         let write = |lines: &[String]| fs::write(cluster.dir().join(&name), lines.concat()).unwrap();
         write(&[plain(2), as_then.map(|_| line(members, 3)).unwrap_or_default(), plain(4)]);
         assert_imported(&cluster, &[&name, as_then.unwrap_or("--duration=secs")]);
+        forget_provenance(&cluster).await;
         let before = total_weight(&cluster).await;
         let again = |option| {
             fs::remove_file(cluster.dir().join("bad")).ok();
@@ -183,7 +214,7 @@ async fn the_same_lines_with_other_good_rows_do_not_count_again_even_with_anyway
     let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
     write(&cluster, "calls", "1,1,2,10\nlong,3,4,10\n1,5,?,10\n1,7,8,10\n");
     assert_eq!(import(&cluster, &["calls", "--anyway", "--rejects=first"]).0, 3);
-    assert_refused(&cluster, &["calls", "--anyway", "--rejects=second", "--duration=id"], "the very lines");
+    assert_refused(&cluster, &["calls", "--anyway", "--rejects=second", "--duration=id"], "is an edit");
     write(&cluster, "calls", "1,1,2,10\nlong,3,4,10\n1,5,6,10\n1,7,8,10\n");
     assert_refused(&cluster, &["calls", "--anyway"], "the very lines");
     assert_imported(&cluster, &["calls", "--same-calls"]);
@@ -196,9 +227,11 @@ async fn an_id_is_the_same_however_a_format_writes_it() {
     let cluster = start(&OPTIONS).await;
     fs::write(cluster.dir().join("typed"), include_bytes!("../../../tools/records/samples/uuid.parquet")).unwrap();
     assert_imported(&cluster, &["typed", "--id=id"]);
-    for (time, id) in [UUID, &UUID.to_uppercase(), "7", "007", "7.0"].into_iter().enumerate() {
-        write(&cluster, "text", &format!("{id},1,2,{time}\n"));
-        assert_imported(&cluster, &["text", "--id=id"]);
+    write(&cluster, "text", "7,1,2,10\n");
+    assert_imported(&cluster, &["text", "--id=id"]);
+    for id in [UUID, &UUID.to_uppercase(), "7", "007", "7.0"] {
+        write(&cluster, "other", &format!("{id},3,4,20\n"));
+        assert_refused(&cluster, &["other", "--id=id"], "has the id of another call");
     }
     assert_eq!(total_weight(&cluster).await, 2);
 }

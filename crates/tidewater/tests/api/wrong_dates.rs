@@ -19,11 +19,9 @@ enum Way {
     Batches,
     DeclaredBatches,
     Chunk,
-    File,
-    BulkFile,
 }
 
-const WAYS: [Way; 5] = [Way::Batches, Way::DeclaredBatches, Way::Chunk, Way::File, Way::BulkFile];
+const WAYS: [Way; 3] = [Way::Batches, Way::DeclaredBatches, Way::Chunk];
 
 fn week() -> Vec<Time> {
     (START..START + WEEK).step_by(WEEK as usize / CALLS as usize).collect()
@@ -37,16 +35,8 @@ async fn send(cluster: &Cluster, way: Way, callee: u64, times: &[Time]) -> Resul
     let batches = calls.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX));
     let batches =
         batches.map(|(calls, seq)| Batch::numbered(source.clone(), seq, calls.iter().copied().map(Change::Insert)));
-    let import = |options: &[&str]| {
-        let rows = String::from_iter(calls.iter().map(|call| format!("{},{callee},{}\n", call.src, call.time)));
-        std::fs::write(cluster.dir().join(&name), format!("src,dst,time\n{rows}")).unwrap();
-        drop(std::fs::remove_file(cluster.dir().join("rejects")));
-        run(cluster, &[&["import", &name, "--rejects", "rejects"], options].concat()).map(drop)
-    };
     let sending = async {
         match way {
-            Way::File => return Ok(import(&[])),
-            Way::BulkFile => return Ok(import(&["--bulk"])),
             Way::Batches => {
                 for batch in batches {
                     client.write(&batch).await?;
@@ -85,7 +75,6 @@ async fn random_patterns_of_wrong_dates_leave_most_of_the_graph_by_every_way_in_
         for (callee, times) in [(1, first), (2, rest), (1, first), (2, rest)] {
             match (send(&cluster, way, callee, times).await, way) {
                 (Ok(()), _) => {}
-                (Err(said), Way::File | Way::BulkFile) => assert!(said.contains("Imported "), "seed {seed}: {said}"),
                 (Err(said), Way::Chunk) if said.contains("far ahead") => refused += times.len() as u64,
                 (Err(said), _) => panic!("seed {seed}: {said}"),
             }
@@ -108,24 +97,6 @@ async fn a_leap_keeps_the_graph_before_it_by_every_way_in_though_its_dates_span_
         apply(&cluster, "later", &[Change::Unflag(1)]).await;
         eventually("the graph to be kept", async || status(&cluster).await.position_before_leap.is_some()).await;
     }
-}
-
-#[tokio::test]
-async fn one_row_that_is_under_a_window_ahead_is_rejected_each_time_even_once_it_would_do_no_harm() {
-    let cluster = start(&OPTIONS).await;
-    send(&cluster, Way::BulkFile, 1, &week()).await.unwrap();
-    let mut hour = Vec::from_iter((0..30).map(|step| START + WEEK + step * 120));
-    hour[15] += 13 * DAY / 2;
-    assert!(send(&cluster, Way::Chunk, 4, &hour).await.unwrap_err().contains("(1 in all)"));
-    for imported in ["Imported 29 rows", "Imported 0 rows"] {
-        assert!(send(&cluster, Way::File, 2, &hour).await.unwrap_err().contains(imported));
-        assert!(status(&cluster).await.edges >= CALLS);
-    }
-    send(&cluster, Way::File, 3, &Vec::from_iter(week().iter().map(|time| time + WEEK))).await.unwrap();
-    let said = send(&cluster, Way::File, 2, &hour).await.unwrap_err();
-    assert!(said.contains("Imported 0 rows") && said.contains("rejected again"), "{said}");
-    let said = run(&cluster, &["import", "calls-2", "--trust-times", "--same-calls"]).unwrap();
-    assert!(said.contains("Imported 1 rows"), "{said}");
 }
 
 #[tokio::test]
@@ -182,8 +153,8 @@ async fn stray_dates_are_refused_before_so_many_wait_that_they_would_count() {
 #[should_panic(expected = "one wrong date left")]
 async fn open_bug_one_wrong_date_can_end_a_part_of_the_window() {
     let cluster = start(&OPTIONS).await;
-    send(&cluster, Way::File, 1, &week()).await.unwrap();
-    drop(send(&cluster, Way::File, 2, &[START + WEEK + 2 * DAY]).await);
+    send(&cluster, Way::Chunk, 1, &week()).await.unwrap();
+    drop(send(&cluster, Way::Chunk, 2, &[START + WEEK + 2 * DAY]).await);
     let edges = status(&cluster).await.edges;
     assert!(edges >= CALLS, "one wrong date left {edges} edges");
 }

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use super::compare::SharedRows;
 use super::index::{self, Omission, RunBuilder, Unusable};
 use super::known::{KnownFiles, Target};
+use super::row::GoodRow;
 use super::send::{Block, Outbox};
 
 /// How many rows were claimed, by what is to become of them.
@@ -25,6 +26,19 @@ pub struct Counts {
     pub sent: u64,
     pub same_ids: u64,
     pub same_calls: u64,
+}
+
+impl Counts {
+    /// Counts a row that is claimed. Old ones are counted when their file is checked.
+    #[inline]
+    pub fn add_row(&mut self, row: &GoodRow, omission: Option<Omission>) {
+        *match omission {
+            _ if row.is_old => return,
+            None => &mut self.sent,
+            Some(Omission::SameId) => &mut self.same_ids,
+            Some(Omission::SameCall) => &mut self.same_calls,
+        } += 1;
+    }
 }
 
 impl std::ops::AddAssign for Counts {
@@ -153,11 +167,7 @@ impl Grouper {
             for row in batch.iter().filter(|row| row.number >= entry.claimed()) {
                 let omission = shared.omission(row.number);
                 builder.add(row, omission);
-                *match omission {
-                    None => &mut counts.sent,
-                    Some(Omission::SameId) => &mut counts.same_ids,
-                    Some(Omission::SameCall) => &mut counts.same_calls,
-                } += 1;
+                counts.add_row(row, omission);
                 row.add_to(&mut calls, omission.is_none());
                 let end = row.number + 1;
                 if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {

@@ -19,7 +19,7 @@ use tidewater_client::Client;
 use tidewater_model::{FileIndex, IndexEntry, IndexRun, IndexSegment, NodeRef, Source, Time};
 use tokio::task::block_in_place;
 
-use super::index::{Omission, leaves};
+use super::index::{Omission, for_each_call, for_each_entry, leaves};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
 use super::row::{GoodRow, Sketch};
@@ -33,6 +33,8 @@ const TIME_GRAIN: Time = 16;
 pub struct SharedRows {
     by_id: FixedBitSet,
     by_call: FixedBitSet,
+    /// Those among `by_id` whose id belongs to another call.
+    pub reused_ids: FixedBitSet,
     /// Those whose id a known file has left out as another file's call, before indexes marked that.
     unmarked_matches: FixedBitSet,
 }
@@ -73,10 +75,10 @@ pub struct Comparison {
     pub shared: Vec<SharedRows>,
     /// The rows whose calls another file has.
     pub same_calls: Tallies,
-    /// Those whose id belongs to another call.
+    /// Those whose id an earlier record has.
+    pub same_ids: Tallies,
+    /// Those among them whose id belongs to another call.
     pub reused_ids: Tallies,
-    /// Those whose id belongs to a call with the same time and other ends, which they may correct.
-    pub renumbered: Tallies,
     /// Those that a file of release 0.1.0 may have.
     pub maybe_released: Tallies,
     /// A file that has claimed some of the new rows, and has not sent them yet.
@@ -94,8 +96,7 @@ pub async fn compare(
     only_ids: bool,
     expired: Option<Time>,
 ) -> Result<Comparison> {
-    let is_in_window = |entry: &Entry| entry.file.index.is_some_and(|index| Some(index.latest) > expired);
-    let holders = Vec::from_iter(known.entries.iter().filter(|(_, entry)| is_in_window(entry) && entry.claimed() > 0));
+    let holders = Vec::from_iter(known.holders(expired));
     let has_surplus = holders.iter().any(|(_, entry)| entry.has_surplus());
     let released = known.files().filter(|file| file.claim.is_none()).filter_map(|file| file.index);
     let lone_times = released.filter(|index| !index.has_rows()).map(|index| index.latest).collect();
@@ -131,6 +132,18 @@ pub fn compare_among(targets: &[Target], only_ids: bool) -> Result<Comparison> {
 impl Comparison {
     fn of(targets: &[Target]) -> Self {
         Self { shared: vec![SharedRows::default(); targets.len()], ..Self::default() }
+    }
+
+    /// How many rows of this target were found in that file, by their calls or their ids.
+    pub fn rows_shared(&self, target: usize, holder: Holder) -> u64 {
+        let key = (target, holder);
+        [&self.same_calls, &self.same_ids].iter().filter_map(|tallies| tallies.get(&key)).map(|it| it.rows).sum()
+    }
+
+    /// The files for which rows of this target are left out.
+    pub fn holders_of(&self, target: usize) -> impl Iterator<Item = &Holder> {
+        let keys = self.same_calls.keys().chain(self.same_ids.keys());
+        keys.filter(move |(number, _)| *number == target).map(|(_, holder)| holder)
     }
 }
 
@@ -184,12 +197,18 @@ struct Gathered {
 
 /// A set of times, to within [`TIME_GRAIN`].
 #[derive(Default)]
-struct Times(FixedBitSet);
+pub struct Times(FixedBitSet);
 
 impl Times {
     #[inline]
-    fn insert(&mut self, time: Time) {
+    pub fn insert(&mut self, time: Time) {
         self.0.grow_and_insert((time / TIME_GRAIN) as usize);
+    }
+
+    /// Whether a call with one of these keys could have one of the times.
+    #[inline]
+    pub fn has_keys(&self, keys: RangeInclusive<u128>) -> bool {
+        self.has_any(IndexEntry::time_of(*keys.start()), IndexEntry::time_of(*keys.end()))
     }
 
     #[inline]
@@ -295,43 +314,15 @@ impl Files<'_> {
             return if needs_calls { self.read_released(client, number, index, gathered).await } else { Ok(()) };
         }
         let Gathered { sorters, times, ids } = gathered;
-        let has_times = |keys: RangeInclusive<u128>| {
-            times.has_any(IndexEntry::time_of(*keys.start()), IndexEntry::time_of(*keys.end()))
-        };
         let has_ids = |keys: RangeInclusive<u128>| {
             ids.as_ref().is_some_and(|ids| ids.start() <= keys.end() && keys.start() <= ids.end())
         };
-        for (run, first_row) in holder.file.runs().iter().zip((0..).step_by(IndexRun::ROWS as usize)) {
-            let calls = run.calls.filter(|_| needs_calls);
+        if needs_calls {
             let add_call = |key, row| sorters.calls.add(of_call(key, number as u32, row));
-            self.read_tree(client, number, calls, first_row, has_times, add_call).await?;
-            let add_id = |key, row| sorters.ids.add(Occurrence { key, file: number as u32, row, detail: 0 });
-            self.read_tree(client, number, run.ids, first_row, has_ids, add_id).await?;
+            for_each_call(client, source, holder, self.expired, |keys| times.has_keys(keys), add_call).await?;
         }
-        Ok(())
-    }
-
-    async fn read_tree(
-        &self,
-        client: &Client,
-        number: usize,
-        root: Option<NodeRef>,
-        first_row: u64,
-        has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
-        mut add: impl FnMut(u128, u64) -> Result<()>,
-    ) -> Result<()> {
-        let (source, holder) = self.holders[number];
-        let is_wanted = |node: &NodeRef| !node.has_expired(self.expired) && has_keys(node.keys());
-        let mut leaves = pin!(leaves(client, source, root, &is_wanted));
-        while let Some(entries) = leaves.try_next().await? {
-            for entry in entries {
-                let row = first_row + u64::from(entry.row);
-                if row < holder.claimed() && has_keys(entry.key..=entry.key) {
-                    add(entry.key, row)?;
-                }
-            }
-        }
-        Ok(())
+        let add_id = |key, row| sorters.ids.add(Occurrence { key, file: number as u32, row, detail: 0 });
+        for_each_entry(client, source, holder, |run| run.ids, self.expired, has_ids, add_id).await
     }
 
     async fn read_released(
@@ -395,7 +386,7 @@ impl Files<'_> {
 
 /// Brings a call together with its marked entries, and keeps the bits in which those differ.
 #[inline]
-fn of_call(key: u128, file: u32, row: u64) -> Occurrence {
+pub fn of_call(key: u128, file: u32, row: u64) -> Occurrence {
     Occurrence { key: key | Omission::MARK_BITS, file, row, detail: (key & Omission::MARK_BITS) as u32 }
 }
 

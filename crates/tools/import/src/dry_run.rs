@@ -33,6 +33,9 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             HumanCount(rows),
             HumanCount(self_calls)
         );
+        if let rows @ 1.. = file.summary().rows_cut_off {
+            println!("{} more are not dated before the time of --before.", HumanCount(rows));
+        }
         if !rules.fields.of_call.is_empty() {
             println!("{} have fields.", HumanCount(rows_with_fields));
         }

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 
 use super::compare::compare;
 use super::file::CheckedFile;
-use super::known::KnownFiles;
+use super::known::{Entry, KnownFiles};
 use super::search::Probes;
 use super::session::EqualRows;
 
@@ -30,22 +30,26 @@ pub fn recognise(
     for file in files.iter_mut().filter(|file| known.lacks(file) && (equal_rows != EqualRows::LeaveOut || reindex)) {
         let found = file.findings();
         // What a file has gained at its end is compared with other files, unless every row is to count.
-        let known_rows = found.versions.last().filter(|_| !counts_again).map_or(0, |version| version.rows);
+        let known_rows = found.versions.keys().next_back().filter(|_| !counts_again).map_or(0, |version| version.rows);
         if found.bad_rows.is_empty() && found.rows.values().all(|row| row.number < known_rows) {
             continue;
         }
         let earlier = file.by_earlier_rules(&probes)?;
         let beginnings = &earlier.findings().versions;
         // The cluster may have today's reading too. A file of only the mended first rows is a beginning of it as well.
-        let has_present_reading = found.versions.last().filter(|it| !beginnings.contains(it)).is_some_and(|version| {
-            found.rows.iter().any(|(text, row)| row.number < version.rows && earlier.findings().rows.contains_key(text))
-        });
-        let has_only_grown = *beginnings == found.versions && known.has_applied(&earlier);
+        let has_present_reading =
+            found.versions.keys().next_back().filter(|it| !beginnings.contains_key(it)).is_some_and(|version| {
+                found
+                    .rows
+                    .iter()
+                    .any(|(text, row)| row.number < version.rows && earlier.findings().rows.contains_key(text))
+            });
+        let has_only_grown = beginnings.keys().eq(found.versions.keys()) && known.has_applied(&earlier);
         if has_present_reading || (has_only_grown && has_only_unknown_calls(client, known, file)?) {
             continue;
         }
         let path = file.path().display();
-        if known.has_applied(&earlier) {
+        if known.has_applied_earlier(&earlier) {
             println!(
                 "{path}: the cluster has this file as an earlier release read it. To add rows that only this one can \
                  read, give --same-calls."
@@ -53,7 +57,7 @@ pub fn recognise(
             *file = earlier;
         } else {
             ensure!(
-                !counts_again || file.has_ids() || beginnings.is_subset(&found.versions),
+                !counts_again || file.has_ids() || beginnings.keys().all(|it| found.versions.contains_key(it)),
                 "{path}: the cluster has a part of this file as an earlier release read it, which --anyway would count \
                  twice. Import it once with --same-calls in place of that"
             );
@@ -90,4 +94,13 @@ fn has_only_unknown_calls(client: &Client, known: &KnownFiles, file: &CheckedFil
     let targets = known.assign(std::slice::from_ref(file))?;
     let comparison = Handle::current().block_on(compare(client, known, &targets, false, None));
     Ok(comparison.is_ok_and(|found| found.same_calls.is_empty() && found.maybe_released.is_empty()))
+}
+
+/// Whether a file lacks rows of `other` only because they are bad rows now, and were good when that was imported.
+pub fn only_rejects_more(file: &CheckedFile, other: &Entry) -> Result<bool> {
+    let Some(version) = other.file.versions.last().filter(|it| other.file.contents(it.rows).is_none()) else {
+        return Ok(false);
+    };
+    Ok(file.rejects().describe(file.path(), None).is_some()
+        && file.by_earlier_rules(&Probes::of([&other.file]))?.findings().versions.contains_key(version))
 }

@@ -1,35 +1,60 @@
 //! One file of an import. The first reading checks every row, and later ones notice if any of them has changed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use fixedbitset::FixedBitSet;
 use indicatif::ProgressBar;
+use rayon::prelude::*;
 use tidewater_command::fields::{Fields, stop_at_row};
-use tidewater_model::leap::CallTimes;
-use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
+use tidewater_model::{
+    BATCH_UPDATES_MAX, Bounds, Edge, FileIndex, FileVersion, KnownFile, OutOfBounds, Provenance, RowClaim, SampledLine,
+    Time,
+};
 use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::reading::Reading;
 use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
-use super::stray_times::StrayRows;
 
 /// How to read a file.
 #[derive(Clone, Debug)]
 pub struct Rules {
     pub fields: Fields,
-    /// The latest time that a windowed cluster takes.
-    pub time_max: Option<u64>,
-    /// Empty counts for each file to fill, if its dates are to be judged.
-    pub call_times: Option<CallTimes>,
-    /// Those that have been found so far.
-    pub strays: StrayRows,
-    /// Whether rows that an earlier import of the file rejected for their dates are rejected again.
-    pub repeats_rejections: bool,
+    /// The options that those were made from.
+    pub reading: Reading,
+    /// The dates that a windowed cluster takes.
+    pub bounds: Option<Bounds>,
+    /// Rows of this time or later are no part of the file.
+    pub before: Option<Time>,
+    /// The hashes of the lines that an earlier import rejected for their dates.
+    pub once_early: BTreeSet<u64>,
+    /// The rows whose ids have been found to belong to other calls.
+    pub reused_ids: Arc<BTreeSet<Place>>,
     /// Whether to take a last line that has no line end.
     pub is_finished: bool,
     /// Whether a bad row is set aside, and does not stop the import.
     pub keeps_rejects: bool,
+}
+
+impl Rules {
+    /// Those that take every row which can be read, and stop at any other.
+    pub fn new(fields: Fields) -> Self {
+        Self {
+            fields,
+            reading: Reading::default(),
+            bounds: None,
+            before: None,
+            once_early: BTreeSet::new(),
+            reused_ids: Arc::default(),
+            is_finished: false,
+            keeps_rejects: false,
+        }
+    }
 }
 
 /// A file that has been read to its end. From here on, its rows are the good ones that it had then.
@@ -37,12 +62,13 @@ pub struct Rules {
 pub struct CheckedFile {
     path: PathBuf,
     rules: Rules,
-    /// Its rows up to the end of each batch. The last is the whole file.
-    batches: Vec<FileVersion>,
+    /// Its rows and their contents up to the end of each batch. The last is the whole file.
+    batches: Vec<(FileVersion, u32)>,
     lines: Vec<SampledLine>,
     findings: Findings,
     summary: Summary,
-    call_times: Option<CallTimes>,
+    /// The hashes of the lines that are bad for their dates, or of one more than the cluster keeps.
+    early_lines: BTreeSet<u64>,
     rejects: Rejects,
 }
 
@@ -61,87 +87,130 @@ pub struct Summary {
     pub times: Option<(Time, Time)>,
     /// How it writes bare numbers, if any of them is ambiguous.
     pub convention: Option<Convention>,
+    /// How many are older than the window, and the latest of their times.
+    pub old: Option<(u64, Time)>,
+    /// The bad rows that are dated after the window's end.
+    pub early: Option<EarlyRows>,
+    /// How many rows are no part of it, because of [`Rules::before`].
+    pub rows_cut_off: u64,
 }
 
-/// The rows of a file under some [`Rules`].
-struct Reading<'a> {
+/// How many, and the time and the place of the latest.
+#[derive(Clone, Copy, Debug)]
+pub struct EarlyRows {
+    pub rows: u64,
+    pub latest: Time,
+    pub place: Place,
+}
+
+/// One pass over the rows of a file, under some [`Rules`].
+struct Pass<'a> {
     file: CallFile,
     rules: &'a Rules,
     progress: &'a ProgressBar,
     rows: u64,
-    good_rows: u64,
     bytes_reported: u64,
+    early: Option<EarlyRows>,
+    rows_cut_off: u64,
 }
 
-impl<'a> Reading<'a> {
+impl<'a> Pass<'a> {
     fn begin(path: &Path, rules: &'a Rules, progress: &'a ProgressBar) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "this is not an ordinary file, and an import reads its input twice");
-        Ok(Self { file: rules.fields.open(path)?, rules, progress, rows: 0, good_rows: 0, bytes_reported: 0 })
+        let file = rules.fields.open(path)?;
+        Ok(Self { file, rules, progress, rows: 0, bytes_reported: 0, early: None, rows_cut_off: 0 })
     }
 
     #[inline]
     fn next_row(&mut self) -> Result<Option<Row>> {
-        let Some(mut row) = self.file.next_row()? else { return Ok(None) };
-        if row.call.as_ref().is_ok_and(|call| self.rules.time_max.is_some_and(|max| u64::from(call.time) > max)) {
-            row.call = Err(Flaw::Early);
-        } else if row.call.as_ref().is_ok_and(|call| self.rules.strays.has(self.good_rows, call.time)) {
-            row.call = Err(Flaw::Stray);
+        loop {
+            let Some(mut row) = self.file.next_row()? else { return Ok(None) };
+            self.rows += 1;
+            if self.rows.is_multiple_of(1 << 16) {
+                let bytes = self.file.bytes_read().max(self.bytes_reported);
+                self.progress.inc(bytes - std::mem::replace(&mut self.bytes_reported, bytes));
+            }
+            let is_whole = !row.is_unfinished || self.rules.is_finished;
+            match row.call {
+                Err(_) => {}
+                Ok(_) if !is_whole => {}
+                Ok(call) if self.rules.before.is_some_and(|before| call.time >= before) => {
+                    self.rows_cut_off += 1;
+                    continue;
+                }
+                Ok(call) if self.rules.bounds.is_some_and(|bounds| call.time > bounds.time_max()) => {
+                    self.note_early(row.place, call.time);
+                    row.call = Err(Flaw::Early);
+                }
+                Ok(_) if self.rules.once_early.contains(&row.fingerprint) => row.call = Err(Flaw::WasEarly),
+                Ok(_) if self.rules.reused_ids.contains(&row.place) => row.call = Err(Flaw::ReusedId),
+                Ok(_) => {}
+            }
+            return Ok(Some(row));
         }
-        self.rows += 1;
-        self.good_rows += u64::from(row.call.is_ok());
-        if self.rows.is_multiple_of(1 << 16) {
-            let bytes = self.file.bytes_read().max(self.bytes_reported);
-            self.progress.inc(bytes - std::mem::replace(&mut self.bytes_reported, bytes));
-        }
-        Ok(Some(row))
+    }
+
+    #[cold]
+    fn note_early(&mut self, place: Place, latest: Time) {
+        let later = self.early.filter(|early| early.latest >= latest).unwrap_or(EarlyRows { rows: 0, latest, place });
+        self.early = Some(EarlyRows { rows: self.early.map_or(0, |early| early.rows) + 1, ..later });
+    }
+
+    /// The row, which has this call, if so many good ones come before it.
+    #[inline]
+    fn good_row(&self, number: u64, row: &Row, call: Edge) -> GoodRow {
+        let Row { place, fields, fingerprint: text, id, earlier_id, .. } = *row;
+        let is_old = self.rules.bounds.is_some_and(|bounds| bounds.judge(call) == Err(OutOfBounds::Old));
+        GoodRow { number, place, call, fields, id, earlier_id, text, is_old }
     }
 }
 
 impl CheckedFile {
+    /// Rows that are dated after the window's end stop nothing here, since the advice depends on the latest of all.
     pub fn check(path: PathBuf, rules: &Rules, probes: &Probes, progress: &ProgressBar) -> Result<Self> {
         Self::read(&path, rules, probes, progress).with_context(|| path.display().to_string())
     }
 
     fn read(path: &Path, rules: &Rules, probes: &Probes, progress: &ProgressBar) -> Result<Self> {
-        let mut reading = Reading::begin(path, rules, progress)?;
+        let mut pass = Pass::begin(path, rules, progress)?;
         let mut hash = RunningHash::default();
         let mut sampler = Sampler::default();
         let mut search = Search::new(probes);
         let mut summary = Summary::default();
-        let mut call_times = rules.call_times.clone();
+        let mut early_lines = BTreeSet::new();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
-        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id, earlier_id, .. }) =
-            reading.next_row()?
-        {
-            summary.unfinished_line = is_unfinished.then_some(place);
-            if call.is_err() {
-                search.look_at_bad(fingerprint);
+        while let Some(row) = pass.next_row()? {
+            summary.unfinished_line = row.is_unfinished.then_some(row.place);
+            if let Err(flaw) = &row.call {
+                search.look_at_bad(row.fingerprint);
+                if matches!(flaw, Flaw::Early | Flaw::WasEarly) && early_lines.len() <= Provenance::EARLY_LINES_MAX {
+                    early_lines.insert(row.fingerprint);
+                }
             }
-            match call {
-                _ if is_unfinished && !rules.is_finished => {}
-                Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
-                Err(flaw) => return Err(stop_at_row(&reading.file, place, &flaw)),
-                Ok(call) => {
-                    let row = GoodRow { number: hash.rows(), place, call, fields, id, earlier_id, text: fingerprint };
+            match &row.call {
+                _ if row.is_unfinished && !rules.is_finished => {}
+                Err(flaw) if rules.keeps_rejects => rejects.add(path, row.place, flaw, &pass.file.text())?,
+                Err(Flaw::Early) => {}
+                Err(flaw) => return Err(stop_at_row(&pass.file, row.place, flaw)),
+                &Ok(call) => {
+                    let row = pass.good_row(hash.rows(), &row, call);
                     hash.add(&row);
                     sampler.add(&row);
                     search.look(&hash, &row);
-                    summary.add(call);
-                    summary.is_parquet = matches!(place, Place::Row(_));
-                    summary.rows_with_fields += u64::from(fields.is_some());
-                    call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time));
+                    summary.add(&row);
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
-                        batches.push(hash.version());
+                        batches.push((hash.version(), hash.contents()));
                     }
                 }
             }
         }
         if !summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
-            batches.push(hash.version());
+            batches.push((hash.version(), hash.contents()));
         }
-        summary.lines_skipped = reading.file.lines_skipped();
-        summary.convention = reading.file.convention();
+        summary.lines_skipped = pass.file.lines_skipped();
+        summary.convention = pass.file.convention();
+        (summary.early, summary.rows_cut_off) = (pass.early, pass.rows_cut_off);
         Ok(Self {
             path: path.into(),
             rules: rules.clone(),
@@ -149,9 +218,26 @@ impl CheckedFile {
             lines: sampler.finish(),
             findings: search.finish(),
             summary,
-            call_times,
+            early_lines,
             rejects,
         })
+    }
+
+    /// Checks the file anew, by rules that are changed in this way.
+    pub fn check_again(&self, change: impl FnOnce(&mut Rules), probes: &Probes) -> Result<Self> {
+        let mut rules = self.rules.clone();
+        change(&mut rules);
+        Self::check(self.path.clone(), &rules, probes, &ProgressBar::hidden())
+    }
+
+    /// Checks it anew, with the good rows of these numbers as bad ones, whose ids belong to other calls.
+    pub fn without_reused_ids(&self, rows: &FixedBitSet, probes: &Probes) -> Result<Self> {
+        let mut places = BTreeSet::clone(&self.rules.reused_ids);
+        self.read_batches(|batch| {
+            places.extend(batch.iter().filter(|row| rows.contains(row.number as usize)).map(|row| row.place));
+            Ok(())
+        })?;
+        self.check_again(|rules| rules.reused_ids = places.into(), probes)
     }
 
     /// Reads the file again, as it would have been before the rules for its rows last changed.
@@ -197,32 +283,24 @@ impl CheckedFile {
         mut deliver: impl FnMut(&[GoodRow]) -> Result<()>,
     ) -> Result<()> {
         let mut read = || {
-            let mut reading = Reading::begin(&self.path, &self.rules, progress)?;
+            let mut pass = Pass::begin(&self.path, &self.rules, progress)?;
             if let Some(convention) = self.summary.convention {
-                reading.file.follow(convention);
+                pass.file.follow(convention);
             }
             let mut hash = RunningHash::default();
             let mut rows = Vec::new();
             for &expected in &self.batches {
-                while hash.rows() < expected.rows
-                    && let Some(row) = reading.next_row()?
+                while hash.rows() < expected.0.rows
+                    && let Some(row) = pass.next_row()?
                 {
                     if let Ok(call) = row.call {
-                        let row = GoodRow {
-                            number: hash.rows(),
-                            place: row.place,
-                            call,
-                            fields: row.fields,
-                            id: row.id,
-                            earlier_id: row.earlier_id,
-                            text: row.fingerprint,
-                        };
+                        let row = pass.good_row(hash.rows(), &row, call);
                         hash.add(&row);
                         look(&hash, &row);
                         rows.push(row);
                     }
                 }
-                ensure!(hash.version() == expected, "it changed while it was being imported");
+                ensure!((hash.version(), hash.contents()) == expected, "it changed while it was being imported");
                 deliver(&rows)?;
                 rows.clear();
             }
@@ -237,7 +315,17 @@ impl CheckedFile {
 
     /// All of its rows, unless it has none.
     pub fn version(&self) -> Option<FileVersion> {
-        self.batches.last().copied()
+        self.batches.last().map(|&(version, _)| version)
+    }
+
+    /// The sum of the rows' [contents](GoodRow::contents).
+    pub fn contents(&self) -> u32 {
+        self.batches.last().map_or(0, |&(_, contents)| contents)
+    }
+
+    /// The options by which it is read, with what its own numbers have settled.
+    pub fn reading(&self) -> Reading {
+        self.rules.reading.following(self.summary.convention)
     }
 
     /// What its record says of its index, unless it has no rows.
@@ -262,17 +350,8 @@ impl CheckedFile {
         self.summary
     }
 
-    pub fn call_times(&self) -> Option<&CallTimes> {
-        self.call_times.as_ref()
-    }
-
-    pub fn strays(&self) -> StrayRows {
-        self.rules.strays
-    }
-
-    /// Checks the file anew, with these rows as bad ones.
-    pub fn without(&self, strays: StrayRows, probes: &Probes) -> Result<Self> {
-        Self::check(self.path.clone(), &Rules { strays, ..self.rules.clone() }, probes, &ProgressBar::hidden())
+    pub fn early_lines(&self) -> &BTreeSet<u64> {
+        &self.early_lines
     }
 
     pub fn rejects(&self) -> &Rejects {
@@ -286,10 +365,25 @@ impl CheckedFile {
         KnownFile {
             name,
             versions: Vec::from_iter(self.version()),
-            provenance: None,
+            provenance: Some(self.provenance()),
             samples: None,
             index: self.index(),
             claim: Some(RowClaim { has_ids: self.has_ids(), lines: self.lines.clone(), ..RowClaim::default() }),
+        }
+    }
+
+    /// The part of that which says how it is imported.
+    pub fn provenance(&self) -> Provenance {
+        // The file itself may be a link, such as one that always leads to the latest export.
+        let folder = std::path::absolute(&self.path).unwrap_or_default().with_file_name("");
+        let folder = folder.canonicalize().unwrap_or(folder);
+        let are_few = self.early_lines.len() <= Provenance::EARLY_LINES_MAX;
+        Provenance {
+            folder: xxh3_64(folder.as_os_str().as_encoded_bytes()),
+            reading: self.reading().into_kept(),
+            contents: [(self.summary.rows, self.contents())].into(),
+            early_lines: if are_few { self.early_lines.clone() } else { BTreeSet::new() },
+            ..Provenance::default()
         }
     }
 
@@ -308,11 +402,35 @@ impl CheckedFile {
 }
 
 impl Summary {
-    #[inline]
-    fn add(&mut self, call: Edge) {
-        self.rows += 1;
-        self.self_calls += u64::from(call.src == call.dst);
-        let (earliest, latest) = self.times.unwrap_or((call.time, call.time));
-        self.times = Some((earliest.min(call.time), latest.max(call.time)));
+    /// How many rows are calls that the cluster would count.
+    pub fn counted_rows(&self) -> u64 {
+        self.rows - self.self_calls - self.old_rows()
     }
+
+    /// How many rows are older than the window.
+    pub fn old_rows(&self) -> u64 {
+        self.old.map_or(0, |(rows, _)| rows)
+    }
+
+    #[inline]
+    fn add(&mut self, row: &GoodRow) {
+        let Edge { src, dst, time, .. } = row.call;
+        self.rows += 1;
+        self.self_calls += u64::from(src == dst);
+        self.is_parquet = matches!(row.place, Place::Row(_));
+        self.rows_with_fields += u64::from(row.fields.is_some());
+        let (earliest, latest) = self.times.unwrap_or((time, time));
+        self.times = Some((earliest.min(time), latest.max(time)));
+        if row.is_old {
+            self.old = Some(self.old.map_or((1, time), |(rows, latest)| (rows + 1, latest.max(time))));
+        }
+    }
+}
+
+/// Works side by side. The error is that of the first bad file, and not of the quickest.
+pub fn for_each<T: Send>(
+    files: Vec<T>,
+    read: impl Fn(T) -> Result<CheckedFile> + Sync + Send,
+) -> Result<Vec<CheckedFile>> {
+    Vec::from_par_iter(files.into_par_iter().map(read)).into_iter().collect()
 }

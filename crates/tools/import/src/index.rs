@@ -1,5 +1,8 @@
 //! Making, storing and reading the index of a run of rows.
 
+use std::ops::RangeInclusive;
+use std::pin::pin;
+
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -177,6 +180,43 @@ pub async fn store(client: &Client, objects: Vec<(Source, Bytes)>) -> Result<()>
     let store = |(source, object)| async move { client.store_index(&source, object).await };
     let stored = stream::iter(objects).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, store).await;
     stored.context("the store does not take the index of the rows")
+}
+
+/// Gives `add` the key and the number of each claimed row of a file whose call `has_keys` wants.
+pub async fn for_each_call(
+    client: &Client,
+    source: &Source,
+    entry: &Entry,
+    expired: Option<Time>,
+    has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
+    add: impl FnMut(u128, u64) -> Result<()>,
+) -> Result<()> {
+    for_each_entry(client, source, entry, |run| run.calls, expired, has_keys, add).await
+}
+
+/// The same for either tree of each run.
+pub async fn for_each_entry(
+    client: &Client,
+    source: &Source,
+    entry: &Entry,
+    tree: fn(&IndexRun) -> Option<NodeRef>,
+    expired: Option<Time>,
+    has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
+    mut add: impl FnMut(u128, u64) -> Result<()>,
+) -> Result<()> {
+    let is_wanted = |node: &NodeRef| !node.has_expired(expired) && has_keys(node.keys());
+    for (run, first_row) in entry.file.runs().iter().zip((0..).step_by(IndexRun::ROWS as usize)) {
+        let mut leaves = pin!(leaves(client, source, tree(run), &is_wanted));
+        while let Some(entries) = leaves.try_next().await? {
+            for IndexEntry { key, row } in entries {
+                let row = first_row + u64::from(row);
+                if row < entry.claimed() && has_keys(key..=key) {
+                    add(key, row)?;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The entries of each leaf below `root` that is wanted.

@@ -9,9 +9,10 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 use tidewater_client::{Client, SourceStatus};
-use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, RowClaim, Source};
+use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, RowClaim, Source, Time};
 
 use super::file::CheckedFile;
+use super::reading::Reading;
 
 #[derive(Clone, Default)]
 pub struct KnownFiles {
@@ -47,6 +48,16 @@ impl Entry {
         self.file.claim.as_ref().map_or(self.file.rows(), |claim| claim.rows)
     }
 
+    /// Whether some of its rows are claimed, and not all.
+    pub fn is_under_way(&self) -> bool {
+        (1..self.file.rows()).contains(&self.claimed())
+    }
+
+    /// Whether it is known to have been read with any of the fields of calls.
+    pub fn names_fields(&self) -> bool {
+        Reading::of(&self.file).is_some_and(|reading| !reading.fields_beyond(&Reading::default()).is_empty())
+    }
+
     pub fn seq_offset(&self) -> u64 {
         self.file.claim.as_ref().map_or(0, |claim| claim.seq_offset)
     }
@@ -76,6 +87,41 @@ impl Entry {
         self.file.versions == other.versions
             && outline(&self.file) == outline(other)
             && self.file.runs() == other.runs()
+            && self.file.contents(other.rows()) == other.contents(other.rows())
+    }
+
+    /// The refusal of a file that has these calls, with other weights or fields.
+    pub fn other_contents(&self, file: &CheckedFile) -> String {
+        let then = Reading::of(&self.file).filter(|then| *then != file.reading());
+        let options = then.map_or(String::new(), |then| match then.is_empty() {
+            true => " It was read with no options then.".into(),
+            false => format!(" It was read with {then} then."),
+        });
+        format!(
+            "{}: it has the calls of {}, but with other fields or weights.{options} A call keeps those that it was first \
+             imported with, so these would be lost. Import the file as it was, or make its new rows a file of their own",
+            file.path().display(),
+            self.describe()
+        )
+    }
+
+    /// Refuses a file that begins with this `version`, and has other `contents` for those rows than they were claimed with.
+    fn ensure_same_contents(&self, file: &CheckedFile, version: FileVersion, contents: u32) -> Result<()> {
+        let has_fields = file.summary().rows_with_fields > 0;
+        let differs = match self.file.contents(version.rows) {
+            Some(known) => known != contents,
+            // Release 0.1.0 had no fields. Of the files of later ones nothing is known.
+            None => self.file.claim.is_none() && has_fields,
+        };
+        let loses_nothing = !has_fields && self.applied >= file.summary().rows;
+        ensure!(!differs || loses_nothing, "{}", self.other_contents(file));
+        Ok(())
+    }
+
+    /// Its provenance, or as much as can be told if an earlier release imported it.
+    pub fn provenance_so_far(&self) -> Provenance {
+        let unknown = || Provenance { leans_on_unlisted: self.may_have_left_out_from(0), ..Provenance::default() };
+        self.file.provenance.clone().unwrap_or_else(unknown)
     }
 
     pub fn describe(&self) -> String {
@@ -144,6 +190,12 @@ impl KnownFiles {
         self.entries.values().map(|entry| &entry.file)
     }
 
+    /// Those that may have calls which have not `expired`.
+    pub fn holders(&self, expired: Option<Time>) -> impl Iterator<Item = (&Source, &Entry)> {
+        let is_in_window = move |entry: &Entry| entry.file.index.is_some_and(|index| Some(index.latest) > expired);
+        self.entries.iter().filter(move |(_, entry)| is_in_window(entry) && entry.claimed() > 0)
+    }
+
     /// Whether the file has rows that nobody has claimed for it.
     pub fn lacks(&self, file: &CheckedFile) -> bool {
         let is_claimed = |version: FileVersion| {
@@ -159,6 +211,14 @@ impl KnownFiles {
         })
     }
 
+    /// The same, if that was an earlier release's doing.
+    pub fn has_applied_earlier(&self, file: &CheckedFile) -> bool {
+        let is_recent = |version: FileVersion| {
+            self.files().any(|other| other.versions.contains(&version) && other.contents(version.rows).is_some())
+        };
+        self.has_applied(file) && !file.version().is_some_and(is_recent)
+    }
+
     /// The files that `earlier` does not have, or has with other rows.
     pub fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a Source, &'a Entry)> {
         let has_changed =
@@ -169,6 +229,12 @@ impl KnownFiles {
     /// Gives each file with rows its source. Of several versions of one file, only the longest becomes a target.
     pub fn assign(&self, files: &[CheckedFile]) -> Result<Vec<Target>> {
         let mut entries = self.entries.clone();
+        // A file of which no row is claimed may still be read in any way.
+        for file in files.iter().rev() {
+            let is_unclaimed =
+                |it: &&mut Entry| it.claimed() == 0 && it.file.versions.last() == file.version().as_ref();
+            entries.values_mut().filter(is_unclaimed).for_each(|entry| entry.file.provenance = Some(file.provenance()));
+        }
         let mut sources = BTreeMap::new();
         for (source, entry) in &entries {
             sources.extend(entry.file.versions.iter().map(|&version| (version, source.clone())));
@@ -184,7 +250,10 @@ impl KnownFiles {
                 HumanCount(rows_max)
             );
             let source = match sources.get(&version) {
-                Some(source) => source.clone(),
+                Some(source) => {
+                    entries[source].ensure_same_contents(file, version, file.contents())?;
+                    source.clone()
+                }
                 None => add_version(&mut entries, &sources, file, version)?,
             };
             sources.insert(version, source.clone());
@@ -215,10 +284,12 @@ fn add_version(
     version: FileVersion,
 ) -> Result<Source> {
     let mut described = file.describe();
-    let continued = file.findings().versions.iter().rev().find_map(|beginning| {
-        sources.get(beginning).filter(|source| entries[*source].file.versions.last() == Some(beginning))
+    let continued = file.findings().versions.iter().rev().find_map(|(beginning, &contents)| {
+        let source =
+            sources.get(beginning).filter(|source| entries[*source].file.versions.last() == Some(beginning))?;
+        Some((source, *beginning, contents))
     });
-    let Some(source) = continued else {
+    let Some((source, beginning, contents)) = continued else {
         let [high, low] = version.hash;
         let source = Source::new(format!("{}{high:016x}{low:016x}", KnownFile::SOURCE_PREFIX))?;
         ensure!(
@@ -230,10 +301,17 @@ fn add_version(
         return Ok(source);
     };
     let entry = entries.get_mut(source).expect("every version is of an entry");
+    entry.ensure_same_contents(file, beginning, contents)?;
     described.versions.splice(..0, entry.file.versions.iter().copied());
     if described.versions.len() > KnownFile::VERSIONS_MAX {
         // The first stays, since a file that is just that version again would be given the same source's name.
         described.versions.remove(1);
+    }
+    if let Some(provenance) = &mut described.provenance {
+        let earlier = entry.provenance_so_far();
+        let is_kept = |(rows, _): &(u64, u32)| described.versions.iter().any(|version| version.rows == *rows);
+        provenance.contents.extend(earlier.contents.into_iter().filter(is_kept));
+        (provenance.leans_on, provenance.leans_on_unlisted) = (earlier.leans_on, earlier.leans_on_unlisted);
     }
     let earlier = entry.file.claim.clone().unwrap_or(RowClaim { rows: entry.claimed(), ..RowClaim::default() });
     described.claim = Some(RowClaim { lines: file.lines().into(), ..earlier });

@@ -11,12 +11,16 @@ extern crate tidewater_command;
 
 mod claims;
 mod compare;
+mod dates;
 mod dry_run;
 mod earlier;
+mod edits;
 mod file;
 mod index;
 mod known;
 mod local;
+mod misread;
+mod reading;
 mod refusals;
 mod rejects;
 mod released;
@@ -25,34 +29,30 @@ mod search;
 mod send;
 mod session;
 mod sorter;
-mod stray_times;
+mod step;
 mod streamed;
 #[cfg(test)]
 mod tests;
 mod turns;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use tidewater_client::{Status, Wanted};
-use tidewater_command::call_fields::CallFields;
+use tidewater_client::{Error, Status, Wanted};
 use tidewater_command::connection::Connection;
-use tidewater_command::fields::Fields;
 use tidewater_command::inputs::{files_in, skipped_lines_note, time_warning};
-use tidewater_model::Import;
-use tidewater_model::leap::CallTimes;
-use tidewater_programs::ProgramSpec;
+use tidewater_model::{Bounds, Import, OutOfBounds, Time, date};
 use tokio::task::block_in_place;
 
 use self::claims::Counts;
-use self::file::{CheckedFile, Rules};
+use self::file::{CheckedFile, Rules, for_each};
 use self::known::KnownFiles;
 pub use self::local::{LocalImport, LocalOptions};
+use self::reading::GivenReading;
 use self::search::Probes;
-use self::session::{EqualRows, Options, Session};
-use self::stray_times::{StrayRows, check_without_strays, for_each};
+use self::session::{EqualRows, Options, Report, Session};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -79,35 +79,31 @@ pub struct Arguments {
     /// A large first import does so anyway. The log keeps a compressed copy. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
-    /// The field that holds each record's own id. A record whose id was imported before is left out
-    #[arg(long, value_name = "FIELD")]
-    id: Option<String>,
-    /// A record with a known id and time, but other numbers, is the same call. Leave it out, and import the rest
-    #[arg(long, requires = "id")]
-    corrected_numbers: bool,
     /// Rows that another file has too are the same calls. Leave them out, and import the rest
     #[arg(long, conflicts_with = "anyway")]
     same_calls: bool,
     /// Rows that another file has too are different calls. Count them again
     ///
-    /// No other file's index is then read, except for the ids of --id.
+    /// The options of other files are then not compared either. An edited file is refused all the same.
     #[arg(long)]
     anyway: bool,
     /// No feed or other writer has sent these calls, though it has sent others of the same times
     #[arg(long)]
     not_streamed: bool,
+    /// Take only the rows that are dated before this time, such as 2026-03-01T00:00:00Z, from which on a feed sends the calls
+    #[arg(long, value_name = "TIME", value_parser = dates::parse_time)]
+    before: Option<Time>,
     /// Make the index of these files again, if they were imported before and the store has lost or damaged it
     #[arg(long)]
     reindex: bool,
-    /// Take a few rows whose dates would end many other calls, or very many that have already left the window
-    #[arg(long)]
+    #[arg(long, hide = true)]
+    corrected_numbers: bool,
+    #[arg(long, hide = true)]
     trust_times: bool,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
-    fields: Fields,
-    #[command(flatten)]
-    call_fields: CallFields,
+    given: GivenReading,
 }
 
 /// Every row has been taken, but for those that this names.
@@ -122,65 +118,61 @@ impl RowsLeftOut {
 
 /// Imports the files, and reports what became of their rows.
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments {
-        files,
-        dry_run,
-        rejects,
-        finished,
-        bulk,
-        id,
-        corrected_numbers,
-        same_calls,
-        anyway,
-        not_streamed,
-        reindex,
-        trust_times,
-        connection,
-        mut fields,
-        call_fields,
-    } = arguments;
-    fields.id = id;
-    fields.of_call = call_fields.into();
+    let Arguments { files, rejects, same_calls, anyway, not_streamed, reindex, before, .. } = arguments;
+    ensure!(
+        !arguments.corrected_numbers,
+        "--corrected-numbers is gone, since it left out calls whose ids had been counted anew. Give --same-calls for \
+         records that come again unchanged, and --rejects FILE to set aside those that come with other numbers or times"
+    );
+    ensure!(
+        !arguments.trust_times,
+        "--trust-times is gone, since no row can move the window any more. An admin says where that ends, with \
+         `tidewater advance DATE`"
+    );
+    let GivenReading { fields, reading } = arguments.given;
     let reads_fields = !fields.of_call.is_empty();
     let files = files_in(&files)?;
     ensure!(files.len() <= Import::SOURCES_MAX, "give at most {} files at a time", Import::SOURCES_MAX);
-    let mut rules = Rules {
-        fields,
-        time_max: None,
-        call_times: None,
-        strays: StrayRows::default(),
-        repeats_rejections: false,
-        is_finished: finished,
-        keeps_rejects: rejects.is_some(),
-    };
-    if dry_run {
+    let keeps_rejects = rejects.is_some();
+    let mut rules = Rules { reading, before, is_finished: arguments.finished, keeps_rejects, ..Rules::new(fields) };
+    if arguments.dry_run {
         return block_in_place(|| dry_run::run(&files, rules));
     }
     let began = Instant::now();
-    let client = connection.client()?;
-    rules.fields.region.default_to_clusters(&client).await?;
+    let client = arguments.connection.client()?;
+    if !rules.fields.region.is_given()
+        && let Some(region) = client.region().await?
+    {
+        rules.fields.region = rules.fields.region.or(Some(region.parse()?));
+        rules.reading.default_region(region);
+    }
     let status = client.status(Wanted::LATEST).await?.value;
     ensure!(
         !reads_fields || status.window_s.is_some(),
         "this cluster has no --window, so it cannot keep the fields of calls. Nothing was imported"
     );
-    let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
-    let parameters = status.programs.iter().flat_map(|program| &program.parameters);
-    rules.time_max = status.window_s.map(|window| present + u64::from(ProgramSpec::clock_lead_max(parameters, window)));
-    rules.call_times = status.window_s.filter(|_| !trust_times).map(CallTimes::new);
-    rules.repeats_rejections = rules.call_times.is_some() && rules.keeps_rejects && !same_calls;
+    let (bounds, are_clocks_in_doubt) = dates::read_bounds(&client, &status).await?;
+    rules.bounds = bounds;
     let client = client.with_patience(PATIENCE);
 
     let equal_rows = EqualRows::of(same_calls, anyway);
     let prepare = async {
         let known = KnownFiles::read(&client, 0).await?;
-        let counts = if rules.call_times.is_some() { client.import_times().await?.counts } else { Default::default() };
-        let mut files = block_in_place(|| check_without_strays(files, &rules, &known, &counts))?;
+        let mut files = block_in_place(|| check(files, &rules, &known))?;
+        if let Some(early) = describe_early(&files, rules.bounds) {
+            ensure!(!are_clocks_in_doubt, Error::ClocksInDoubt);
+            ensure!(keeps_rejects, "{early}\nOtherwise mend the dates, or set bad rows aside with --rejects FILE");
+        }
+        if equal_rows != EqualRows::LeaveOut {
+            let probes = Probes::of(known.files());
+            files = block_in_place(|| for_each(files, |file| dates::as_imported_before(file, &known, &probes)))?;
+        }
         block_in_place(|| earlier::recognise(&client, &mut files, &known, equal_rows, reindex))?;
+        rules.bounds.iter().try_for_each(|&bounds| dates::ensure_not_all_old(&files, &known, bounds))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
     };
-    let (known, files) = prepare.await.context(session::NOTHING_IMPORTED)?;
+    let (known, mut files) = prepare.await.context(session::NOTHING_IMPORTED)?;
     for file in &files {
         let convention = file.summary().convention.map(|convention| convention.describe().into());
         for note in skipped_lines_note(file.summary().lines_skipped).into_iter().chain(convention) {
@@ -188,16 +180,27 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     let rows: u64 = files.iter().map(|file| file.summary().rows).sum();
-    let bulk = bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
-    let options = Options { equal_rows, corrected_numbers, not_streamed, bulk, reindex };
-    let (counts, position) = Session::new(client, options, known, files.clone()).run().await?;
+    let bulk = arguments.bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
+    let too_old = rules.bounds.filter(|it| !it.take_old_calls).and_then(|it| it.window.latest_expired(it.until));
+    let options = Options { equal_rows, rejects: rejects.clone(), too_old, not_streamed, bulk, reindex };
+    let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
+    let Report { counts, position, rechecked, fields_left_out } =
+        Session::new(client, options, known, wanted).run().await?;
+    for file in &mut files {
+        rechecked.get(file.path()).into_iter().for_each(|again| file.clone_from(again));
+    }
 
     let seconds = began.elapsed().as_secs_f64();
     println!("Imported {} rows in {seconds:.1} s, durable up to position {position}.", HumanCount(counts.sent));
-    explain_rows_without_effect(&files, counts, &status, reads_fields);
+    explain_rows_without_effect(&files, counts, &status, &rules);
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
-    let left_out = Vec::from_iter(files.iter().flat_map(|file| file.left_out(rejects.as_deref())));
+    let left_out = files.iter().flat_map(|file| file.left_out(rejects.as_deref()));
+    let left_out = Vec::from_iter(left_out.chain(describe_early(&files, rules.bounds)).chain(fields_left_out));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
+}
+
+fn describe_early(files: &[CheckedFile], bounds: Option<Bounds>) -> Option<String> {
+    bounds.and_then(|bounds| dates::describe_early(files, |latest| bounds.explain(OutOfBounds::After, latest)))
 }
 
 /// Reads the files side by side.
@@ -208,13 +211,19 @@ fn check(paths: Vec<PathBuf>, rules: &Rules, known: &KnownFiles) -> Result<Vec<C
     for_each(paths, |path| CheckedFile::check(path, rules, &probes, &progress))
 }
 
-fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &Status, reads_fields: bool) {
+fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &Status, rules: &Rules) {
+    let reads_fields = !rules.fields.of_call.is_empty();
     let summaries = || files.iter().map(CheckedFile::summary);
-    let rows: u64 = summaries().map(|summary| summary.rows).sum();
+    let old: u64 = summaries().map(|summary| summary.old_rows()).sum();
+    let rows = summaries().map(|summary| summary.rows).sum::<u64>() - old;
+    let cut_off = summaries().map(|summary| summary.rows_cut_off).sum();
+    let [end, before] = [rules.bounds.map(|bounds| bounds.until), rules.before].map(|it| date(it.unwrap_or(0)));
     for (count, why) in [
         (rows.saturating_sub(counts.sent + counts.same_ids + counts.same_calls), "had been imported before"),
         (counts.same_ids, "were left out, because a record with the same id had been imported"),
         (counts.same_calls, "were left out, because another file has the same calls"),
+        (old, &format!("were left out, because they are older than the window, which ends at {end}")),
+        (cut_off, &format!("were left out, because they are not dated before {before}")),
     ] {
         if count > 0 {
             println!("{} rows {why}.", HumanCount(count));
@@ -235,7 +244,7 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
         eprintln!("{warning}");
     }
     let latest = times().map(|(_, latest)| latest).fold(status.stream_time, u32::max);
-    if let Some(window) = status.window_s
+    if let Some(window) = status.window_s.filter(|_| old == 0)
         && times().any(|(earliest, _)| latest - earliest >= window)
     {
         let window = humantime::format_duration(Duration::from_secs(window.into()));

@@ -1,26 +1,29 @@
 //! The calls that an empty cluster would take from some files, for the commands that need no cluster.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
-use indicatif::ProgressBar;
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{HumanCount, ProgressBar};
 use itertools::Itertools;
 use rayon::prelude::*;
 use tempfile::TempDir;
 use tidewater_command::fields::Fields;
-use tidewater_model::leap::{CallTimes, StreamCounts};
-use tidewater_model::{Edge, Time};
-use tidewater_programs::ProgramSpec;
+use tidewater_model::{Bounds, Edge, Time, Window, date};
 
 use super::compare::{SharedRows, compare_among};
 use super::file::{CheckedFile, Rules};
 use super::known::{KnownFiles, Target};
 use super::search::Probes;
 use super::session::EqualRows;
-use super::stray_times::StrayRows;
-use super::{check_without_strays, refusals};
+use super::{check, dates, edits, refusals};
+
+/// A row that is further ahead of this machine's clock has a wrong date, whatever its zone.
+const CLOCK_LEAD_MAX: Time = 24 * 3600;
+/// A window with fewer calls than this shows nothing about where the last one should end.
+const TELLING_CALLS_MIN: u64 = 100;
 
 /// What `import` would be told of the same files.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -32,8 +35,10 @@ pub struct LocalOptions {
     /// Rows that another file has too are different calls. Count them again
     #[arg(long)]
     anyway: bool,
-    /// Take rows that are dated far ahead of the other calls, or of this machine's clock
-    #[arg(long)]
+    /// Where the window ends, such as 2026-03-31T23:59:59Z. Later rows are bad [default: at the latest row]
+    #[arg(long, value_name = "TIME", value_parser = dates::parse_time)]
+    until: Option<Time>,
+    #[arg(long, hide = true)]
     trust_times: bool,
 }
 
@@ -56,18 +61,13 @@ impl LocalImport {
     ) -> Result<Self> {
         let is_pipe = |path: &&mut PathBuf| path.metadata().is_ok_and(|metadata| !metadata.is_file());
         let pipes = paths.iter_mut().filter(is_pipe).map(keep_copy).try_collect()?;
-        let guarded_window = window.filter(|_| !options.trust_times);
-        let call_times = guarded_window.map(CallTimes::new);
-        let rules = Rules {
-            fields,
-            time_max: None,
-            call_times,
-            strays: StrayRows::default(),
-            repeats_rejections: false,
-            is_finished: true,
-            keeps_rejects,
+        ensure!(!options.trust_times, "--trust-times is gone. Say where the window ends with --until TIME");
+        ensure!(window.is_some() || options.until.is_none(), "--until says where a window ends; give --window too");
+        let rules = Rules { is_finished: true, keeps_rejects, ..Rules::new(fields) };
+        let mut files = match window {
+            Some(length) => check_in_window(paths, rules, Window::new(length), options.until)?,
+            None => check(paths, &rules, &KnownFiles::default())?,
         };
-        let mut files = check_times(paths, rules, guarded_window)?;
         find_beginnings(&mut files)?;
 
         let none = KnownFiles::default();
@@ -78,6 +78,7 @@ impl LocalImport {
         let targets: Vec<_> = groups.map(|files| none.assign(files)).flatten_ok().try_collect()?;
         let equal_rows = EqualRows::of(options.same_calls, options.anyway);
         let comparison = compare_among(&targets, equal_rows == EqualRows::CountAgain)?;
+        edits::ensure_none_among(&targets, &comparison, equal_rows, Some(0))?;
         if equal_rows == EqualRows::Refuse {
             refusals::ensure_no_same_calls(&none, &targets, &comparison.same_calls)?;
         }
@@ -99,7 +100,7 @@ impl LocalImport {
     pub fn for_each_call(&self, mut visit: impl FnMut(Edge, Option<tidewater_model::Fields>)) -> Result<()> {
         self.targets.iter().try_for_each(|(target, shared)| {
             target.file.read_batches(|batch| {
-                let counted = batch.iter().filter(|row| shared.omission(row.number).is_none());
+                let counted = batch.iter().filter(|row| !row.is_old && shared.omission(row.number).is_none());
                 counted.for_each(|row| visit(row.call, row.fields));
                 Ok(())
             })
@@ -117,22 +118,67 @@ fn keep_copy(path: &mut PathBuf) -> Result<TempDir> {
     Ok(folder)
 }
 
-/// Rows that are ahead of the clock are bad, as in a cluster, unless all are, as made-up calls may be.
-fn check_times(paths: Vec<PathBuf>, rules: Rules, window: Option<Time>) -> Result<Vec<CheckedFile>> {
-    let check = |time_max| {
-        check_without_strays(
-            paths.clone(),
-            &Rules { time_max, ..rules.clone() },
-            &KnownFiles::default(),
-            &StreamCounts::default(),
-        )
+/// The window ends at `until`, or else at the latest row that is not in the future, unless all are, as made-up calls may be.
+fn check_in_window(paths: Vec<PathBuf>, rules: Rules, window: Window, until: Option<Time>) -> Result<Vec<CheckedFile>> {
+    let check = |until: Option<Time>| {
+        let bounds = until.map(|until| Bounds::at(window, until));
+        check(paths.clone(), &Rules { bounds, ..rules.clone() }, &KnownFiles::default())
     };
-    let files = check(None)?;
-    let Some(window) = window else { return Ok(files) };
-    let lead = ProgramSpec::clock_lead_max(std::iter::empty(), window);
-    let time_max = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(lead);
-    let ends = files.iter().filter_map(|file| file.summary().times).flat_map(|(earliest, latest)| [earliest, latest]);
-    if ends.map(|time| u64::from(time) > time_max).all_equal() { Ok(files) } else { check(Some(time_max)) }
+    let mut files = check(until)?;
+    let mut end = until;
+    let times = files.iter().filter_map(|file| file.summary().times).flat_map(|(earliest, latest)| [earliest, latest]);
+    if let Some((earliest, latest)) = times.minmax().into_option().filter(|_| until.is_none()) {
+        let present = Time::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?.saturating_add(CLOCK_LEAD_MAX);
+        let time_max = if earliest > present { latest } else { present };
+        if latest > time_max || latest - earliest >= window.length() {
+            end = Some(find_end(&files, window, time_max)?);
+            files = check(end)?;
+        }
+    }
+    let end = date(end.unwrap_or_default());
+    let explain =
+        |time| format!("dated {}, after the window's end at {end}. If that is right, give it as --until", date(time));
+    if let Some(early) = dates::describe_early(&files, explain).filter(|_| !rules.keeps_rejects) {
+        bail!("{early}\nOtherwise mend the dates, or set bad rows aside with --rejects FILE");
+    }
+    if let old @ 1.. = files.iter().map(|file| file.summary().old_rows()).sum() {
+        let rows = format!("{} rows are older than the window, which ends at {end}", HumanCount(old));
+        ensure!(files.iter().any(|file| file.summary().counted_rows() > 0), "all {rows}; give an earlier --until");
+        eprintln!("{rows}, and are left out.");
+    }
+    Ok(files)
+}
+
+/// The latest time up to `time_max` that a row has. It fails if the window would then have under half of the calls that it
+/// has at its fullest, since a few wrong dates may be what has taken it there.
+fn find_end(files: &[CheckedFile], window: Window, time_max: Time) -> Result<Time> {
+    let grain = window.length().div_ceil(100);
+    // For each grain of time: how many rows it has, and the latest of their times.
+    let mut grains = BTreeMap::<Time, (u64, Time)>::new();
+    for file in files {
+        file.read_batches(|batch| {
+            for time in batch.iter().map(|row| row.call.time).filter(|&time| time <= time_max) {
+                let (rows, latest) = grains.entry(time / grain).or_default();
+                (*rows, *latest) = (*rows + 1, time.max(*latest));
+            }
+            Ok(())
+        })?;
+    }
+    let rows_up_to = |end: Time| -> u64 {
+        grains.range(end.saturating_sub(window.length()) / grain..=end / grain).map(|(_, (rows, _))| rows).sum()
+    };
+    let windows = Vec::from_iter(grains.values().map(|&(_, end)| (rows_up_to(end), end)));
+    let (&(rows, end), &(most, fullest)) = windows.last().zip(windows.iter().max()).context("no row has a time")?;
+    ensure!(
+        most < TELLING_CALLS_MIN || 2 * rows >= most,
+        "the window would end at the latest row, {}, and have only about {} calls, where the one that ends at {} has {}. \
+         Some dates may be wrong, so say where it ends with --until TIME",
+        date(end),
+        HumanCount(rows),
+        date(fullest),
+        HumanCount(most)
+    );
+    Ok(end)
 }
 
 fn has_times(file: &CheckedFile) -> bool {

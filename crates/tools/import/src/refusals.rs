@@ -7,7 +7,8 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use tidewater_model::SampledLine;
 
-use super::compare::{Comparison, Holder, Tallies};
+use super::compare::{Holder, Tallies};
+use super::edits::would_count_again;
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
 use super::search::Findings;
@@ -16,7 +17,7 @@ use super::search::Findings;
 const HOLDERS_NAMED: usize = 5;
 
 const SAME_CALLS_REMEDY: &str = "Give --same-calls to leave those rows out and import the rest, or --anyway if they are \
-    different calls that happen to be equal";
+    different calls that happen to be equal. Neither is right for a corrected copy, whose old rows would stay";
 
 /// Refuses a new row that is one of another file's sampled lines, unless the indexes will show that it is.
 pub fn ensure_read_alike(known: &KnownFiles, targets: &[Target]) -> Result<()> {
@@ -79,10 +80,8 @@ pub fn ensure_no_copy(known: &KnownFiles, targets: &[Target]) -> Result<()> {
             && released::sampled_hashes(&other.file).all(|text| has(text, None));
         ensure!(
             !has_all || (target.entry.has_ids() && other.has_ids()),
-            "{}: it has the very lines of {}, and --anyway would count them twice. Give --same-calls in place of that, or \
-             make the new rows a file of their own",
-            target.file.path().display(),
-            other.describe()
+            "{}",
+            would_count_again(target, &other.describe())
         );
     }
     Ok(())
@@ -93,24 +92,24 @@ pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Ta
     bail!("{place}: {shares}, and would count twice. {SAME_CALLS_REMEDY}")
 }
 
-/// A record with a known id and time, and other numbers, looks just like another switch's call of that second. So only the
-/// user can say that such records `are_corrections`.
-pub fn ensure_no_reused_ids(
-    known: &KnownFiles,
-    targets: &[Target],
-    comparison: &Comparison,
-    are_corrections: bool,
-) -> Result<()> {
-    let (tallies, otherwise) = if comparison.reused_ids.is_empty() && !are_corrections {
-        (&comparison.renumbered, ". If they are the same calls, give --corrected-numbers to leave them out")
-    } else {
-        (&comparison.reused_ids, "")
-    };
+/// Two switches that count alike can give one id to two equal calls, so an id is no more proof than an equal row is.
+pub fn ensure_no_same_ids(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
+    let verbs = ["is also, with the same id,", "are also, with the same ids,"];
+    let Some((place, shares)) = describe(known, targets, tallies, verbs)? else { return Ok(()) };
+    bail!(
+        "{place}: {shares}. Give --same-calls to leave those rows out and import the rest. If they are different calls, \
+         the field is no id: import with --anyway and without --id"
+    )
+}
+
+/// A record that was corrected looks just like another call whose id was counted anew.
+pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
     let verbs = ["has the id of another call", "have the ids of other calls"];
     let Some((place, shares)) = describe(known, targets, tallies, verbs)? else { return Ok(()) };
     bail!(
         "{place}: {shares}, and would be lost. The ids may have been rounded, or be counted anew by each switch or each \
-         day. Give --id a field that no two calls share, or import without it{otherwise}"
+         day. Give --id a field that no two calls share, or import without it. If those records correct earlier ones, \
+         which cannot be taken back, set them aside with --rejects FILE"
     )
 }
 

@@ -4,7 +4,7 @@
 
 use std::num::NonZero;
 
-use tidewater_model::hash::mix;
+use tidewater_model::hash::{mix, mix_all};
 use tidewater_model::{Edge, Fields, FileVersion, IndexEntry, Inserts, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
@@ -15,13 +15,15 @@ pub struct GoodRow {
     pub number: u64,
     pub place: Place,
     pub call: Edge,
-    /// No hash covers these, so a file is the same one whichever of them are read.
+    /// A file is the same one whichever of these are read. Only its [contents](Self::contents) differ.
     pub fields: Option<Fields>,
     pub id: Option<u128>,
     /// What an index has for that id if an earlier release made it, if that differs.
     pub earlier_id: Option<NonZero<u128>>,
     /// A hash of the row as it is written.
     pub text: u64,
+    /// Whether its call is older than the window.
+    pub is_old: bool,
 }
 
 impl GoodRow {
@@ -31,11 +33,25 @@ impl GoodRow {
         IndexEntry::key_of(self.call)
     }
 
-    /// A row that is left out becomes a call from a number to itself. That has no effect but to use up the row's `seq`, so
-    /// the source has no gap.
+    /// A hash of its call with the weight and the fields. That of several rows is the sum of theirs.
+    #[inline]
+    pub fn contents(&self) -> u32 {
+        let Edge { src, dst, weight, time } = self.call;
+        let call = mix_all([src, dst, u64::from(weight) << 32 | u64::from(time)]);
+        self.fields.map_or(call, |Fields { duration, kind, is_answered, imei, cell }| {
+            mix_all([call, u64::from(duration) << 16 | (kind as u64) << 8 | u64::from(is_answered), imei, cell])
+        }) as u32
+    }
+
+    /// A row that is left out, or is old, becomes a call from a number to itself. That has no effect but to use up the row's
+    /// `seq`, so the source has no gap.
     #[inline]
     pub fn add_to(&self, calls: &mut Inserts, counts: bool) {
-        if counts { calls.push(self.call, self.fields) } else { calls.push(Edge { src: 0, dst: 0, ..self.call }, None) }
+        if counts && !self.is_old {
+            calls.push(self.call, self.fields)
+        } else {
+            calls.push(Edge { src: 0, dst: 0, ..self.call }, None)
+        }
     }
 
     /// The ids under which the cluster may have it.
@@ -57,7 +73,7 @@ impl GoodRow {
     }
 }
 
-/// A few bits each of a call's time and of its ends, by which to tell two calls apart. It is not stored.
+/// 31 bits of a hash of a call, by which to tell two calls apart. It is not stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sketch(pub u32);
 
@@ -68,16 +84,8 @@ impl Sketch {
     /// Of the call with this [key](GoodRow::key), whatever its lowest bits are.
     #[inline]
     pub fn of(key: u128, expired: Option<Time>) -> Self {
-        let bits = 1 << 31 | (mix(IndexEntry::time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16);
+        let bits = 1 << 31 | mix((key >> 64) as u64) as u32;
         if Some(IndexEntry::time_of(key)) <= expired { Self::EXPIRED } else { Self(bits) }
-    }
-
-    pub fn has_other_time(self, other: Self) -> bool {
-        self.0 >> 16 != other.0 >> 16
-    }
-
-    pub fn has_other_ends(self, other: Self) -> bool {
-        self.0 as u16 != other.0 as u16
     }
 }
 
@@ -86,6 +94,7 @@ impl Sketch {
 pub struct RunningHash {
     rows: u64,
     hasher: Xxh3Default,
+    contents: u32,
 }
 
 impl RunningHash {
@@ -93,6 +102,7 @@ impl RunningHash {
     pub fn add(&mut self, row: &GoodRow) {
         let Edge { src, dst, weight, time } = row.call;
         self.rows += 1;
+        self.contents = self.contents.wrapping_add(row.contents());
         self.hasher.update([src, dst, u64::from(weight) << 32 | u64::from(time)].map(u64::to_le_bytes).as_flattened());
         if let Some(id) = row.id {
             self.hasher.update(&id.to_le_bytes());
@@ -101,6 +111,11 @@ impl RunningHash {
 
     pub fn rows(&self) -> u64 {
         self.rows
+    }
+
+    /// The sum of the rows' [contents](GoodRow::contents).
+    pub fn contents(&self) -> u32 {
+        self.contents
     }
 
     pub fn version(&self) -> FileVersion {

@@ -72,8 +72,8 @@ pub struct Search<'a> {
 /// The [`Probes`] that a file has.
 #[derive(Clone, Default)]
 pub struct Findings {
-    /// The versions that it begins with.
-    pub versions: BTreeSet<FileVersion>,
+    /// The versions that it begins with, and the [contents](GoodRow::contents) that it has for the rows of each.
+    pub versions: BTreeMap<FileVersion, u32>,
     /// The last row with each hash.
     pub rows: BTreeMap<u64, GoodRow>,
     /// The hashes of lines that were good rows of another file, and are bad ones here.
@@ -92,7 +92,7 @@ impl<'a> Search<'a> {
             && *length <= hash.rows()
         {
             self.lengths_ahead = rest;
-            self.findings.versions.extend(self.probes.versions.get(&hash.version()));
+            self.findings.versions.extend(self.probes.versions.get(&hash.version()).map(|&it| (it, hash.contents())));
         }
         let of_call = self.probes.has_calls.then(|| released::hash_of_call(row.call));
         for found in of_call.into_iter().chain([row.text]).filter(|hash| self.probes.rows.contains_key(hash)) {

@@ -141,7 +141,7 @@ pub async fn resend(
                 {
                     sent_rows = Handle::current().block_on(SentRows::read(&client, &source, run, expired))?;
                 }
-                sent += u64::from(sent_rows.has(row));
+                sent += u64::from(sent_rows.has(row) && !row.is_old);
                 row.add_to(&mut block.calls, sent_rows.has(row));
             }
             let is_full = block.calls.edges.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX;

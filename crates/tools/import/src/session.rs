@@ -1,29 +1,32 @@
 //! The steps of an import, from files that have been checked to rows that are all applied or left out.
 //!
-//! Each turn of the loop reads what the cluster knows and does the first thing that is still to do. So an import that
-//! was killed, overtaken or had its turn taken away goes on by the same path as a new one.
+//! Each turn of the loop reads what the cluster knows and takes the next [`Step`]. So an import that was killed, overtaken
+//! or had its turn taken away goes on by the same path as a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::TryStreamExt;
-use indicatif::ProgressBar;
+use indicatif::{HumanCount, ProgressBar};
 use rayon::prelude::*;
 use tidewater_client::{Client, Error, Wanted};
-use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Source, Window};
+use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Provenance, Source, Time, Window};
 use tokio::task::block_in_place;
 
 use super::claims::{self, Counts, Horizon};
-use super::compare::{SharedRows, compare};
+use super::compare::{Comparison, Holder, compare};
 use super::file::CheckedFile;
 use super::index::{self, Unusable};
-use super::known::{Entry, KnownFiles, Target};
+use super::known::{KnownFiles, Target};
+use super::reading::Reading;
 use super::search::Probes;
 use super::send::Outbox;
+use super::step::{Step, Tried};
 use super::streamed::{Lookout, MaybeStreamed};
-use super::{PATIENCE, refusals, released, send, turns};
+use super::{PATIENCE, edits, misread, refusals, rejects, released, send, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -46,11 +49,12 @@ impl EqualRows {
     }
 }
 
-#[derive(Clone, Copy)]
 pub struct Options {
     pub equal_rows: EqualRows,
-    /// Whether a record may come again with other numbers.
-    pub corrected_numbers: bool,
+    /// Where bad rows are set aside, if they are.
+    pub rejects: Option<PathBuf>,
+    /// The latest time of which all calls are left out as old.
+    pub too_old: Option<Time>,
     /// Whether the user has said that no other writer has sent these calls.
     pub not_streamed: bool,
     pub bulk: bool,
@@ -59,9 +63,21 @@ pub struct Options {
 }
 
 impl Options {
-    fn heeds_streams(self) -> bool {
+    fn heeds_streams(&self) -> bool {
         self.equal_rows != EqualRows::CountAgain && !self.not_streamed
     }
+}
+
+/// What an import has done.
+#[derive(Default)]
+pub struct Report {
+    pub counts: Counts,
+    /// By which all of its rows are durable.
+    pub position: Position,
+    /// The files in which it has found more bad rows, by their paths.
+    pub rechecked: BTreeMap<PathBuf, CheckedFile>,
+    /// A sentence for each file that had fields for calls which the cluster has without them.
+    pub fields_left_out: BTreeSet<String>,
 }
 
 pub struct Session {
@@ -75,14 +91,11 @@ pub struct Session {
     searched: BTreeSet<FileVersion>,
     /// The samples of files of release 0.1.0 that the leader has forgotten, and that were read from their indexes.
     recalled: BTreeMap<Source, Option<FileSamples>>,
-    /// The files whose index has been made again, or may not be.
-    reindexed: BTreeSet<Source>,
-    /// The unfinished imports that have been waited for in vain, with how far they had come.
-    silent: BTreeSet<(Source, u64)>,
+    tried: Tried,
     /// Until when to let other imports go first.
     courtesy_ends: Instant,
     horizon: Horizon,
-    counts: Counts,
+    report: Report,
     /// By which all that has been sent is durable.
     position: Position,
 }
@@ -98,22 +111,20 @@ impl Session {
             is_known_current: false,
             files,
             recalled: BTreeMap::new(),
-            reindexed: BTreeSet::new(),
-            silent: BTreeSet::new(),
+            tried: Tried::default(),
             courtesy_ends: Instant::now() + PATIENCE,
             horizon: Horizon::default(),
-            counts: Counts::default(),
+            report: Report::default(),
             position: 0,
         }
     }
 
-    /// Returns what became of the rows, and a position by which all are durable.
-    pub async fn run(mut self) -> Result<(Counts, Position)> {
+    pub async fn run(mut self) -> Result<Report> {
         loop {
             match self.step().await {
-                Ok(true) => return Ok((self.counts, self.known.position)),
+                Ok(true) => return Ok(Report { position: self.known.position, ..self.report }),
                 Ok(false) => {}
-                Err(error) if self.counts.sent == 0 => return Err(error.context(NOTHING_IMPORTED)),
+                Err(error) if self.report.counts.sent == 0 => return Err(error.context(NOTHING_IMPORTED)),
                 Err(error) => {
                     return Err(
                         error.context("the import stopped part way; run it again, and each row will apply once")
@@ -133,30 +144,22 @@ impl Session {
         // A shorter version of another file would pass for a new one, once the cluster had forgotten it.
         self.files = targets.iter().map(|target| target.file.clone()).collect();
 
-        let is_unfinished = |target: &&Target| !target.unsent_rows().is_empty();
-        let unfinished = Vec::from_iter(targets.iter().filter(is_unfinished).cloned());
-        if !unfinished.is_empty() {
-            return self.finish_claimed(&unfinished).await.map(|()| false);
-        }
-        let needs_index =
-            |entry: &Entry| self.options.reindex || entry.file.claim.is_none() || entry.file.index.is_none();
-        let unindexed = targets.iter().filter(|target| self.known.entries.get(&target.source).is_some_and(needs_index));
-        let unindexed = Vec::from_iter(unindexed.filter(|target| self.may_reindex(target)).cloned());
-        if !unindexed.is_empty() {
-            for target in &unindexed {
-                self.reindex(target).await?;
+        self.tried.has_waited_enough = Instant::now() >= self.courtesy_ends;
+        match Step::next(&self.known, &targets, &self.tried, self.options.reindex) {
+            Step::Resend(unfinished) => self.finish_claimed(&unfinished).await?,
+            Step::Reindex(unindexed) => {
+                for target in &unindexed {
+                    self.reindex(target).await?;
+                }
             }
-            return Ok(false);
-        }
-        let new = Vec::from_iter(targets.iter().filter(|target| target.has_unclaimed_rows()).cloned());
-        if new.is_empty() {
-            return Ok(true);
-        }
-        if !self.let_others_finish(&new).await? {
-            self.horizon = self.read_horizon().await?;
-            if let Err(error) = self.import(&new).await {
-                self.recover(error, &targets).await?;
+            Step::WaitFor(rival) => self.let_finish(rival).await?,
+            Step::Claim(new) => {
+                self.horizon = self.read_horizon().await?;
+                if let Err(error) = self.import(&new).await {
+                    self.recover(error, &targets).await?;
+                }
             }
+            Step::Done => return Ok(true),
         }
         Ok(false)
     }
@@ -180,7 +183,7 @@ impl Session {
         Ok(())
     }
 
-    /// Sends the rows that an earlier import of these files has claimed. They were compared with other files then.
+    /// Sends the rows that an earlier import of these files has claimed.
     async fn finish_claimed(&mut self, targets: &[Target]) -> Result<()> {
         let expired = self.read_horizon().await?.expired;
         for Target { source, entry, .. } in targets {
@@ -192,7 +195,7 @@ impl Session {
         }
         let rows = targets.iter().map(Target::unsent_rows).map(|rows| rows.end - rows.start).sum();
         let lookout = self.options.heeds_streams().then_some(Lookout { cleared_at: 0, expired });
-        let Self { client, counts, known, .. } = self;
+        let Self { client, report: Report { counts, .. }, known, .. } = self;
         let resend = async |mut outbox: Outbox<'_>| {
             for target in targets {
                 send::resend(client, target, known.position, expired, counts, &mut outbox).await?;
@@ -202,10 +205,6 @@ impl Session {
         let sent = send::send(client, targets, rows, self.options.bulk, lookout, resend).await;
         self.position = self.give_up_if_streamed(sent, targets).await?;
         Ok(())
-    }
-
-    fn may_reindex(&self, target: &Target) -> bool {
-        !self.reindexed.contains(&target.source) && target.entry.claimed() <= target.rows()
     }
 
     async fn reindex(&mut self, target: &Target) -> Result<()> {
@@ -219,26 +218,17 @@ impl Session {
         };
         if is_done {
             self.recalled.remove(&target.source);
-            self.reindexed.insert(target.source.clone());
+            self.tried.reindexed.insert(target.source.clone());
         }
         Ok(())
     }
 
-    /// Waits for a large import that is under way and meets these files, and says whether there was one. Otherwise each
-    /// of its claims would have them compared again.
-    async fn let_others_finish(&mut self, targets: &[Target]) -> Result<bool> {
-        let is_under_way = |entry: &Entry| (1..entry.file.rows()).contains(&entry.claimed());
-        let rival = self.known.entries.iter().find(|&(source, entry)| {
-            is_under_way(entry)
-                && !self.silent.contains(&(source.clone(), entry.claimed()))
-                && targets.iter().all(|own| own.source != *source)
-                && targets.iter().any(|own| own.meets(entry))
-        });
-        let Some((source, entry)) = rival.filter(|_| Instant::now() < self.courtesy_ends) else { return Ok(false) };
-        let waiting =
-            turns::wait_for(&self.client, source, entry.clone(), self.courtesy_ends, |now| !is_under_way(now));
-        self.silent.extend(waiting.await?.map(|silent| (source.clone(), silent.claimed())));
-        Ok(true)
+    async fn let_finish(&mut self, source: Source) -> Result<()> {
+        let entry = self.known.entries[&source].clone();
+        let silent =
+            turns::wait_for(&self.client, &source, entry, self.courtesy_ends, |now| !now.is_under_way()).await?;
+        self.tried.silent.extend(silent.map(|silent| (source, silent.claimed())));
+        Ok(())
     }
 
     async fn read_horizon(&self) -> Result<Horizon> {
@@ -250,8 +240,10 @@ impl Session {
     /// Compares the targets' new rows with the cluster's, and claims and sends as many as no other importer gets in the
     /// way of.
     async fn import(&mut self, targets: &[Target]) -> Result<()> {
-        let Some(shared) = self.shared_rows(targets).await? else { return Ok(()) };
-        let Self { client, known, counts, horizon, .. } = self;
+        let Some(comparison) = self.compare(targets).await? else { return Ok(()) };
+        let targets = &self.note_leanings(targets, &comparison);
+        let shared = comparison.shared;
+        let Self { client, known, report: Report { counts, .. }, horizon, .. } = self;
         let mut lookout = None;
         if self.options.heeds_streams() {
             lookout = Some(Lookout::before_claims(client, known.position, targets, &shared, horizon.expired).await?);
@@ -279,24 +271,34 @@ impl Session {
         sent
     }
 
-    /// The rows to leave out, or `None` if something has been done that they depend on.
-    async fn shared_rows(&mut self, targets: &[Target]) -> Result<Option<Vec<SharedRows>>> {
-        let only_ids = self.options.equal_rows == EqualRows::CountAgain;
-        if only_ids {
-            refusals::ensure_no_copy(&self.known, targets)?;
-        } else {
+    /// Finds the rows to leave out, and refuses what the user has not agreed to. Returns `None` if something has been done
+    /// that the answer depends on.
+    async fn compare(&mut self, targets: &[Target]) -> Result<Option<Comparison>> {
+        let equal_rows = self.options.equal_rows;
+        let only_ids = equal_rows == EqualRows::CountAgain;
+        if !only_ids {
             if self.recall_samples(targets).await? {
                 return block_in_place(|| self.search(true)).map(|()| None);
             }
             refusals::ensure_read_alike(&self.known, targets)?;
         }
-        let comparison = compare(&self.client, &self.known, targets, only_ids, self.horizon.expired).await?;
-        block_in_place(|| {
-            refusals::ensure_no_reused_ids(&self.known, targets, &comparison, self.options.corrected_numbers)
-        })?;
-        block_in_place(|| refusals::ensure_none_released(&self.known, targets, &comparison.maybe_released))?;
-        if self.options.equal_rows == EqualRows::Refuse {
-            block_in_place(|| refusals::ensure_no_same_calls(&self.known, targets, &comparison.same_calls))?;
+        let expired = self.horizon.expired.max(self.options.too_old);
+        let comparison = compare(&self.client, &self.known, targets, only_ids, expired).await?;
+        if !comparison.reused_ids.is_empty() && self.options.rejects.is_some() {
+            return block_in_place(|| self.reject_reused_ids(targets, &comparison)).map(|()| None);
+        }
+        let Self { client, known, .. } = &*self;
+        block_in_place(|| refusals::ensure_no_reused_ids(known, targets, &comparison.reused_ids))?;
+        edits::ensure_none(client, known, targets, &comparison, equal_rows, expired).await?;
+        if only_ids {
+            refusals::ensure_no_copy(known, targets)?;
+        } else {
+            misread::ensure_none(client, known, targets, &comparison, expired).await?;
+        }
+        block_in_place(|| refusals::ensure_none_released(known, targets, &comparison.maybe_released))?;
+        if equal_rows != EqualRows::LeaveOut {
+            block_in_place(|| refusals::ensure_no_same_calls(known, targets, &comparison.same_calls))?;
+            block_in_place(|| refusals::ensure_no_same_ids(known, targets, &comparison.same_ids))?;
         }
         if let Some(source) = comparison.uncertain {
             bail!(
@@ -306,10 +308,58 @@ impl Session {
                 self.known.entries[&source].describe()
             );
         }
-        let Some(rival) = comparison.rival else { return Ok(Some(comparison.shared)) };
+        let Some(rival) = comparison.rival.clone() else { return Ok(Some(comparison)) };
         self.position =
             self.position.max(turns::settle(&self.client, &rival, &self.known.entries[&rival], PATIENCE).await?);
         Ok(None)
+    }
+
+    /// Makes bad rows of those whose ids belong to other calls. Each later import of the file finds them again.
+    fn reject_reused_ids(&mut self, targets: &[Target], comparison: &Comparison) -> Result<()> {
+        let probes = Probes::of(self.known.files());
+        for (target, shared) in targets.iter().zip(&comparison.shared).filter(|(_, it)| !it.reused_ids.is_clear()) {
+            let file = target.file.without_reused_ids(&shared.reused_ids, &probes)?;
+            self.options
+                .rejects
+                .iter()
+                .try_for_each(|path| rejects::ensure_writable(path, std::slice::from_ref(&file)))?;
+            self.files.iter_mut().filter(|it| it.path() == file.path()).for_each(|it| *it = file.clone());
+            self.report.rechecked.insert(file.path().into(), file);
+        }
+        self.searched = latest_versions(self.known.files());
+        Ok(())
+    }
+
+    /// The targets, each with the files for which it leaves rows out.
+    fn note_leanings(&mut self, targets: &[Target], comparison: &Comparison) -> Vec<Target> {
+        let mut noted = targets.to_vec();
+        for (number, Target { file, source, entry }) in noted.iter_mut().enumerate() {
+            let leans_on_unlisted = entry.provenance_so_far().leans_on_unlisted;
+            let provenance =
+                entry.file.provenance.get_or_insert_with(|| Provenance { leans_on_unlisted, ..file.provenance() });
+            for holder in comparison.holders_of(number) {
+                let (other, known) = match holder {
+                    Holder::Known(other) => (other, &self.known.entries[other]),
+                    Holder::Target(other) => (&targets[*other].source, &targets[*other].entry),
+                };
+                if other != source {
+                    provenance.lean_on(other);
+                }
+                if let Some(lost) = Reading::of(&known.file).map(|theirs| file.reading().fields_beyond(&theirs))
+                    && !lost.is_empty()
+                    && file.summary().rows_with_fields > 0
+                {
+                    self.report.fields_left_out.insert(format!(
+                        "{}: {} of its calls came without {lost} in {}. They keep the fields that they were first \
+                         imported with",
+                        file.path().display(),
+                        HumanCount(comparison.rows_shared(number, holder.clone())),
+                        known.describe()
+                    ));
+                }
+            }
+        }
+        noted
     }
 
     /// Reads the samples that the leader has forgotten of those files of release 0.1.0 whose times meet a target's.
@@ -336,7 +386,7 @@ impl Session {
         {
             return Ok(());
         }
-        if let Some(target) = targets.iter().find(|target| target.source == *source && self.may_reindex(target)) {
+        if let Some(target) = targets.iter().find(|target| target.source == *source && self.tried.may_reindex(target)) {
             return self.reindex(target).await;
         }
         let without_ids = if entry.has_ids() { " and no --id" } else { "" };

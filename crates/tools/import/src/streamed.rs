@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use tidewater_client::{Client, ImportOverlap, LOOKUP_IDS_MAX, NEIGHBOURS_MAX, Wanted};
-use tidewater_model::{Edge, Position, Time, VertexId};
+use tidewater_model::{Edge, Position, Time, VertexId, date};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
@@ -18,7 +18,6 @@ use super::compare::SharedRows;
 use super::known::Target;
 use super::row::GoodRow;
 use super::send::Block;
-use super::stray_times::date;
 
 /// The refusal of a row.
 #[derive(Debug, thiserror::Error)]

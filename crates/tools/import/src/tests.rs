@@ -4,7 +4,8 @@ use std::fmt::Write;
 
 use clap::Parser;
 use tempfile::TempDir;
-use tidewater_model::{BATCH_UPDATES_MAX, FileVersion, KnownFile};
+use tidewater_command::fields::Fields;
+use tidewater_model::{BATCH_UPDATES_MAX, FileVersion, KnownFile, Window};
 
 use super::known::Entry;
 use super::*;
@@ -18,15 +19,7 @@ struct Reading {
 }
 
 fn rules() -> Rules {
-    Rules {
-        fields: Reading::parse_from(["import"]).fields,
-        time_max: None,
-        call_times: None,
-        strays: Default::default(),
-        repeats_rejections: false,
-        is_finished: false,
-        keeps_rejects: false,
-    }
+    Rules::new(Reading::parse_from(["import"]).fields)
 }
 
 fn write(texts: &[&str]) -> (TempDir, Vec<PathBuf>) {
@@ -81,9 +74,10 @@ fn the_same_calls_are_the_same_file_in_any_format() {
 #[test]
 fn a_call_from_the_future_is_refused_with_its_line_before_anything_is_sent() {
     let (_folder, paths) = write(&[&format!("{HEADER}1,2,1,100\n1,2,1,101\n")]);
-    let outcome = check(paths, &Rules { time_max: Some(100), ..rules() }, &KnownFiles::default());
-    let error = format!("{:#}", outcome.err().unwrap());
-    assert!(error.contains("line 3") && error.contains("too far ahead"), "{error}");
+    let bounds = Some(Bounds::at(Window::new(600), 100));
+    let files = check(paths, &Rules { bounds, ..rules() }, &KnownFiles::default()).unwrap();
+    let error = describe_early(&files, bounds).unwrap();
+    assert!(error.contains("line 3") && error.contains("tidewater advance 1970-01-01T00:01:41Z"), "{error}");
 }
 
 #[test]

@@ -31,10 +31,15 @@ pub enum Flaw {
     NoSpareCell,
     #[error("it begins like a comment, and yet is a call; delete it, or put its first field in quotation marks")]
     Commented,
-    #[error("its time is too far ahead of the cluster's clock")]
+    #[error("its time is too far ahead, after the end of the window")]
     Early,
-    #[error("its time is far ahead of the other calls")]
-    Stray,
+    #[error(
+        "an earlier import of this file rejected it for its date, and it may have been corrected and imported since. If \
+         the date is right, give --same-calls to take it"
+    )]
+    WasEarly,
+    #[error("an earlier record has its id, with other numbers or another time")]
+    ReusedId,
 }
 
 impl Flaw {

@@ -253,7 +253,7 @@ async fn a_feed_needs_no_index_of_calls_that_have_left_the_window() {
     kafka.create("calls", PARTITIONS).await;
     let later = START + 30 * 86_400;
     fs::write(cluster.dir().join("history"), format!("src,dst,time\n1,2,{START}\n3,4,{later}\n")).unwrap();
-    assert_imported(&cluster, &["history", "--trust-times"]);
+    assert_imported(&cluster, &["history"]);
     let is_kept = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&START.to_string());
     eventually("the old leaf to be deleted", async || !indexes::objects(&cluster).iter().any(is_kept)).await;
     let calls = [(1, 2, START), (3, 4, later), (5, 6, later)];

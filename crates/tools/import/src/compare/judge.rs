@@ -41,9 +41,17 @@ impl Files<'_> {
         }
         for repeat in new.iter().skip(usize::from(applied.is_none())) {
             let number = self.target_number(repeat);
+            let holder = match applied {
+                Some(first) => Holder::Known(self.source(first)),
+                None => Holder::Target(self.target_number(&new[0])),
+            };
+            // A row may have two ids, since earlier releases made other keys of some.
+            if Sketch(repeat.detail) != Sketch::EXPIRED && !found.shared[number].by_id.contains(repeat.row as usize) {
+                tally(&mut found.same_ids, number, holder.clone(), repeat.row);
+            }
             found.shared[number].by_id.grow_and_insert(repeat.row as usize);
             let Some(first) = applied else {
-                self.judge_repeat(&new[0], Holder::Target(self.target_number(&new[0])), repeat, found);
+                self.judge_repeat(&new[0], holder, repeat, found);
                 continue;
             };
             repeats.add(first, repeat)?;
@@ -69,13 +77,12 @@ impl Files<'_> {
         }
     }
 
-    /// A record may come again with its time or its numbers corrected. One that differs in both is another call, and so
-    /// is one whose id a call from before the window has.
+    /// A record that differs in its time or its ends may correct the first, or be another call. Nothing shows which.
     fn judge_repeat(&self, first: &Occurrence, holder: Holder, repeat: &Occurrence, found: &mut Comparison) {
-        let (first_call, call) = (Sketch(first.detail), Sketch(repeat.detail));
-        if call != Sketch::EXPIRED && first_call.has_other_ends(call) {
-            let tallies = if first_call.has_other_time(call) { &mut found.reused_ids } else { &mut found.renumbered };
-            tally(tallies, self.target_number(repeat), holder, repeat.row);
+        let number = self.target_number(repeat);
+        if ![Sketch::EXPIRED, Sketch(first.detail)].contains(&Sketch(repeat.detail)) {
+            found.shared[number].reused_ids.grow_and_insert(repeat.row as usize);
+            tally(&mut found.reused_ids, number, holder, repeat.row);
         }
     }
 

@@ -1,0 +1,90 @@
+//! What becomes of rows that are dated outside the window.
+//!
+//! A file is known by its good rows, and must stay the same file as the window moves. So a row that is too old is a good
+//! row, which is sent as no call. One that is dated after the window's end is a bad row, and stays one.
+
+use anyhow::{Result, bail};
+use indicatif::HumanCount;
+use tidewater_client::{Client, Error, Status};
+use tidewater_model::{Bounds, OutOfBounds, Time, Window};
+use tidewater_records::TimeFormat;
+
+use super::file::{CheckedFile, EarlyRows, Rules};
+use super::known::KnownFiles;
+use super::search::Probes;
+
+/// Reads a time on the command line.
+pub fn parse_time(text: &str) -> Result<Time, &'static str> {
+    let expected = "give a time with its offset, such as 2026-03-01T00:00:00Z, or Unix seconds";
+    TimeFormat::default().parse(text.as_bytes()).map_err(|_| expected)
+}
+
+/// The dates that the cluster takes, and whether its clocks are in doubt. It then takes only calls up to stream time, which
+/// is enough to go on with a file of before a long stop.
+pub async fn read_bounds(client: &Client, status: &Status) -> Result<(Option<Bounds>, bool)> {
+    match client.bounds().await {
+        Err(Error::ClocksInDoubt) => {
+            let at_stream_time = |length| Bounds::at(Window::new(length), status.stream_time);
+            Ok((status.window_s.map(|length| Bounds { has_calls: true, ..at_stream_time(length) }), true))
+        }
+        bounds => Ok((bounds?, false)),
+    }
+}
+
+/// The file without the rows that an earlier import of it rejected for their dates. Those may have been corrected and
+/// imported since, and would then count twice.
+pub fn as_imported_before(file: CheckedFile, known: &KnownFiles, probes: &Probes) -> Result<CheckedFile> {
+    if !known.lacks(&file) {
+        return Ok(file);
+    }
+    let known_rows = file.findings().versions.keys().next_back().map_or(0, |version| version.rows);
+    for other in known.files().filter(|other| other.rows() >= known_rows) {
+        if let (Some(provenance), Some(index), Some(version)) = (&other.provenance, other.index, other.versions.last())
+            && !provenance.early_lines.is_subset(file.early_lines())
+            && file.findings().rows.contains_key(&index.line)
+        {
+            let narrower = |keeps_rejects| {
+                let change = |rules: &mut Rules| {
+                    rules.once_early.clone_from(&provenance.early_lines);
+                    rules.keeps_rejects |= keeps_rejects;
+                };
+                file.check_again(change, probes)
+            };
+            // Another file with the same first line must not be stopped at such a row.
+            if narrower(true)?.findings().versions.contains_key(version) {
+                return narrower(false);
+            }
+        }
+    }
+    Ok(file)
+}
+
+/// What to say of all the rows that are dated after the window's end, if there are any. `explain` is given the latest of
+/// their times, so that its advice suits them all.
+pub fn describe_early(files: &[CheckedFile], explain: impl Fn(Time) -> String) -> Option<String> {
+    let early = || files.iter().filter_map(|file| Some((file, file.summary().early?)));
+    let rows = early().map(|(_, early)| early.rows).sum();
+    let (file, EarlyRows { latest, place, .. }) = early().max_by_key(|(_, early)| early.latest)?;
+    let others =
+        if rows > 1 { format!(", the latest of {} that are too far ahead,", HumanCount(rows)) } else { "".into() };
+    Some(format!("{}: {place}: this row{others} is {}", file.path().display(), explain(latest)))
+}
+
+/// Fails if the files have old rows that the cluster has not had, and no other calls.
+pub fn ensure_not_all_old(files: &[CheckedFile], known: &KnownFiles, bounds: Bounds) -> Result<()> {
+    let unsent = files.iter().filter(|file| !known.has_applied(file)).filter_map(|file| file.summary().old);
+    if files.iter().all(|file| file.summary().counted_rows() == 0)
+        && let Some((rows, latest)) = unsent.reduce(|one, other| (one.0 + other.0, one.1.max(other.1)))
+    {
+        let why = bounds.explain(OutOfBounds::Old, latest);
+        bail!("all {} calls are older than the window. The latest is {why}", HumanCount(rows));
+    }
+    Ok(())
+}
+
+/// Whether the file has only old calls, and the cluster has had no part of it. It is then not to become known, or a second
+/// import of it would pass for a repeat.
+pub fn brings_only_old_calls(file: &CheckedFile) -> bool {
+    let summary = file.summary();
+    summary.old.is_some() && summary.counted_rows() == 0 && file.findings().versions.is_empty()
+}
