@@ -1,5 +1,7 @@
 # Comparing imported rows exactly
 
+What this says about other options and corrected records is superseded by [refusing imports](refusing-imports.md).
+
 ## The problem
 
 Samples, runs, stretches and extremes each caught one more way for two files to overlap, and each left a narrower one. [Three rows from the middle of a file](bugs/rows-from-the-middle-count-twice.md) still counted twice with exit 0.

@@ -92,7 +92,9 @@ async fn exports_that_overlap_go_in_under_one_name_or_many_and_each_knows_which_
         ("latest", rows((120..230).rev())),
         // Another switch has seen some of the same calls.
         ("north/latest", rows((100..300).step_by(3))),
-        ("apart", rows(1_000..1_010)),
+        ("apart", rows((1_000..1_100).step_by(2))),
+        // The next export has just one of its calls.
+        ("apart", rows((1_001..1_100).step_by(2).chain([1_050]))),
     ];
     let mut calls = BTreeSet::<&[u64; 4]>::new();
     for (name, rows) in &exports {
@@ -108,7 +110,7 @@ async fn exports_that_overlap_go_in_under_one_name_or_many_and_each_knows_which_
         let is_it = |file: &tidewater_model::KnownFile| file.index.map(|index| index.earliest) == first;
         files.clone().find(|(_, file)| is_it(file) && file.rows() == rows.len() as u64).unwrap()
     }));
-    for ((_, file), expected) in files.iter().zip([&[][..], &[0], &[0, 1], &[0, 1, 2], &[]]) {
+    for ((_, file), expected) in files.iter().zip([&[][..], &[0], &[0, 1], &[0, 1, 2], &[], &[4]]) {
         let expected = BTreeSet::from_iter(expected.iter().map(|&number| files[number].0.clone()));
         assert_eq!(file.provenance.as_ref().unwrap().leans_on, expected);
     }

@@ -178,7 +178,9 @@ impl Pair<'_> {
             self.has_same_path() && replaces_a_row && !counts_again && target.entry.has_ids() == entry.has_ids()
         } else if self.has_same_path() {
             let has_rolled_on = shared == other.count - other.earlier && own.latest > theirs.latest && !is_in_place;
-            !has_rolled_on
+            // A job that reuses one name may meet a few equal calls by chance.
+            let is_chance = !is_in_place && 10 * shared < own_rows.min(other.count);
+            !has_rolled_on && !is_chance
         } else {
             let covers = own.earliest <= theirs.earliest && theirs.latest <= own.latest;
             let is_alike = is_in_place || (covers && (own_rows == other.count || self.has_same_name()));

@@ -14,6 +14,9 @@ use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, Ro
 use super::file::CheckedFile;
 use super::reading::Reading;
 
+/// No two zones are more seconds apart.
+const ZONES_APART_MAX: Time = 26 * 3600;
+
 #[derive(Clone, Default)]
 pub struct KnownFiles {
     /// The position that they are as of.
@@ -93,10 +96,7 @@ impl Entry {
     /// The refusal of a file that has these calls, with other weights or fields.
     pub fn other_contents(&self, file: &CheckedFile) -> String {
         let then = Reading::of(&self.file).filter(|then| *then != file.reading());
-        let options = then.map_or(String::new(), |then| match then.is_empty() {
-            true => " It was read with no options then.".into(),
-            false => format!(" It was read with {then} then."),
-        });
+        let options = then.map_or(String::new(), |then| format!(" It was read with {then} then."));
         format!(
             "{}: it has the calls of {}, but with other fields or weights.{options} A call keeps those that it was first \
              imported with, so these would be lost. Import the file as it was, or make its new rows a file of their own",
@@ -157,11 +157,21 @@ impl Target {
         self.entry.claimed() < self.rows()
     }
 
+    /// Whether its times could be another file's, if either was read in the wrong zone.
+    pub fn is_near(&self, other: &Entry) -> bool {
+        self.entry.file.index.zip(other.file.index).is_some_and(|(own, other)| {
+            own.earliest <= other.latest.saturating_add(ZONES_APART_MAX)
+                && other.earliest <= own.latest.saturating_add(ZONES_APART_MAX)
+        })
+    }
+
     /// Whether this file and another could have the same record, so that their imports must not go on side by side.
     pub fn meets(&self, other: &Entry) -> bool {
         let other_lines = other.file.claim.iter().flat_map(|claim| &claim.lines);
         self.entry.file.index.zip(other.file.index).is_some_and(|(own, other)| own.meets(other))
             || (self.entry.has_ids() && other.has_ids())
+            || (self.is_near(other)
+                && Reading::of(&other.file).is_some_and(|it| it.locale() != self.file.reading().locale()))
             || other_lines.into_iter().any(|line| self.file.lines().iter().any(|own| own.text == line.text))
     }
 }

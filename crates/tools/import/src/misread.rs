@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use indicatif::HumanCount;
 use tidewater_client::Client;
 use tidewater_command::fields::Fields;
-use tidewater_model::{FileIndex, IndexEntry, Source, Time};
+use tidewater_model::{IndexEntry, Source, Time};
 use tokio::task::block_in_place;
 
 use super::compare::{Comparison, Holder, SharedRows, Times, of_call};
@@ -20,8 +20,6 @@ use super::known::{Entry, KnownFiles, Target};
 use super::reading::Reading;
 use super::sorter::Sorter;
 
-/// No two zones are more seconds apart.
-const ZONES_APART_MAX: Time = 26 * 3600;
 /// Options that can read none of so many rows are not those of such a file.
 const TRIAL_ROWS: u64 = 10_000;
 /// The number of the new file among those that are sorted together. The known ones come first.
@@ -66,8 +64,7 @@ pub async fn ensure_none(
             }
             for (source, other) in group {
                 is_confirmed |= comparison.same_calls.contains_key(&(number, Holder::Known(source.clone())));
-                let is_near = target.entry.file.index.zip(other.file.index).is_some_and(are_near);
-                if is_near && !(target.entry.has_ids() && other.has_ids()) {
+                if target.is_near(other) && !(target.entry.has_ids() && other.has_ids()) {
                     doubt.get_or_insert((target, other, theirs.locale()));
                 }
             }
@@ -79,16 +76,11 @@ pub async fn ensure_none(
         return Ok(());
     }
     bail!(
-        "{}: for its zone and region it is read with {own}, but {}, and has calls of about these times, was read with \
-         {theirs}. If either is wrong, a call that both have would count twice. If both are right, give --anyway this once",
+        "{}: it is read in another zone or region ({own}) than {} ({theirs}) and has calls of about its times. If either \
+         is wrong, a call that both have would count twice. If both are right, give --anyway this once",
         target.file.path().display(),
         other.describe(),
     )
-}
-
-fn are_near((own, other): (FileIndex, FileIndex)) -> bool {
-    let earliest = own.earliest.saturating_sub(ZONES_APART_MAX);
-    FileIndex { earliest, latest: own.latest.saturating_add(ZONES_APART_MAX), ..own }.meets(other)
 }
 
 /// The calls that a file's new rows are by other options, where that makes them other records.

@@ -186,10 +186,6 @@ impl fmt::Display for Reading {
             value if is_plain(value) => format!("--{} {value}", name.escape_debug()),
             value => format!("--{} {value:?}", name.escape_debug()),
         });
-        if self.is_empty() {
-            formatter.write_str("no such option")
-        } else {
-            write!(formatter, "`{}`", options.join(" "))
-        }
+        if self.is_empty() { formatter.write_str("no options") } else { write!(formatter, "`{}`", options.join(" ")) }
     }
 }

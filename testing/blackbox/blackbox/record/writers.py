@@ -80,7 +80,7 @@ class Writers:
         name = next(self._names)
         rows = [["import", f"{name}:{number}", "insert", *call] for number, call in enumerate(calls)]
         self.run.recording.add("batch", name=name, rows=rows, bad_row=None, whole=False)
-        file = self.run.recording.folder / "import.csv"
+        file = self.run.recording.folder / f"import-{name}.csv"
         file.write_text(as_csv(COLUMNS[3:], calls))
         keys = {(src, dst, when) for src, dst, _, when in calls}
         # Random calls may equal those of an earlier file, and each is a call of its own.
