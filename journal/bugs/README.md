@@ -293,7 +293,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
 - [The nightly backup was refused for ever after a rebuild](overwrite-is-refused-after-a-rebuild.md)
 - [The nightly backup preferred its damaged case to the mended one](overwrite-prefers-a-damaged-case.md)
-- [An overwritten backup prefers a snapshot with a damaged `min_score`](overwrite-prefers-a-damaged-snapshot.md)
+- [An overwritten backup preferred a snapshot with a damaged `min_score`](overwrite-prefers-a-damaged-snapshot.md)
 - [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
 - [The nightly backup replaced a sound case with a damaged one](overwrite-replaces-a-sound-case.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)

@@ -1,5 +1,7 @@
 # The nightly backup preferred its damaged case to the mended one
 
+[Checksums](../checksums-of-saved-files.md) have superseded this fix and its tests.
+
 **Found by** an independent tester (a model), reading [the fix before](overwrite-replaces-a-sound-case.md), which caused it.
 
 **How it showed.** A place's first backup copied a case with one changed byte, and the operator mended the case. `backup --overwrite` kept the damaged copy, called the sound one damaged, and said to copy the damaged one over it.

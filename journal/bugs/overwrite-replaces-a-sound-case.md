@@ -1,5 +1,7 @@
 # The nightly backup replaced a sound case with a damaged one
 
+[Checksums](../checksums-of-saved-files.md) have superseded this fix and its tests.
+
 **Found by** an independent tester (a model), reading the backup code.
 
 **How it showed.** A case's or a snapshot's file was cut short. `backup --overwrite` exited 0, and deleted the only sound copy. A restore also left such a file in a place that had survived.

@@ -15,6 +15,8 @@ use tidewater_model::VertexId;
 use tidewater_model::hash::Digest;
 use utoipa::ToSchema;
 
+use crate::saved_file::{ALGORITHM, ENTRY, Format, SavedFile, add_checksum};
+
 /// Where in a place the files are.
 pub const FOLDER: &str = "cases";
 const ID_DIGITS: usize = 12;
@@ -114,7 +116,16 @@ impl CaseId {
 
 /// The id and the file of a new case, given the gateway's whole answer with a ring's evidence. A `request` that
 /// may be repeated in a later superstep stands for the evidence in the id.
-pub fn encode(mut evidence: Value, note: Option<&str>, request: Option<(VertexId, &str)>) -> Result<(CaseId, Bytes)> {
+pub fn encode(evidence: Value, note: Option<&str>, request: Option<(VertexId, &str)>) -> Result<(CaseId, Bytes)> {
+    let (id, plain) = encode_plain(evidence, note, request)?;
+    add_checksum(&id.key(), plain).map(|file| (id, file))
+}
+
+pub(crate) fn encode_plain(
+    mut evidence: Value,
+    note: Option<&str>,
+    request: Option<(VertexId, &str)>,
+) -> Result<(CaseId, Bytes)> {
     let fields = evidence.as_object_mut().context("this is no evidence")?;
     fields.insert("note".into(), json!(note));
     let id = match request {
@@ -132,24 +143,53 @@ fn id_of(identity: &Value) -> String {
 }
 
 fn id_of_contents(fields: &Map<String, Value>) -> String {
-    id_of(&json!(Vec::from_iter(fields.iter().filter(|(name, _)| !["exported_at", "case"].contains(&name.as_str())))))
+    id_of(&json!(Vec::from_iter(
+        fields.iter().filter(|(name, _)| !["exported_at", "case", ENTRY].contains(&name.as_str()))
+    )))
 }
 
-/// A case is sound if its id is the digest of its contents. That of a request with an idempotency key never is. A case
-/// that is opened again differs only in its time.
-pub(crate) fn supersedes(key: &str, file: &Bytes, other: &Bytes) -> bool {
-    let ids = |file: &Bytes| {
-        let stated = Case::decode(file.clone()).ok()?.case;
-        Some((stated, id_of_contents(&serde_json::from_slice(file).ok()?)))
-    };
-    let is_sound = |(stated, digest): &(String, String)| stated == digest && CaseId(digest.clone()).key() == key;
-    ids(file).is_some_and(|own| is_sound(&own) || ids(other).is_none_or(|other| own == other))
+/// The checksum is the first field.
+pub(crate) struct Json;
+
+impl Format for Json {
+    fn find_digits(&self, file: &[u8]) -> Option<usize> {
+        let start = format!("{{\n  \"{ENTRY}\": \"{ALGORITHM}");
+        file.starts_with(start.as_bytes()).then_some(start.len())
+    }
+
+    fn has_entry(&self, file: &Bytes) -> Result<bool> {
+        let fields: Map<String, Value> = serde_json::from_slice(file)?;
+        let is_text = |name: &str| ["note", "exported_by"].contains(&name);
+        let is_digest = |value: &Value| value.as_str().is_some_and(|text| text.starts_with(ALGORITHM));
+        Ok(fields.iter().any(|(name, value)| name == ENTRY || (!is_text(name) && is_digest(value))))
+    }
+
+    fn add_entry(&self, file: Bytes, value: &str) -> Result<Vec<u8>> {
+        let fields = file.trim_ascii_start().strip_prefix(b"{").context("it is no case")?;
+        Ok([format!("{{\n  \"{ENTRY}\": \"{value}\",").as_bytes(), fields].concat())
+    }
+
+    fn read_whole(&self, file: &SavedFile) -> Result<()> {
+        Case::decode(file.clone()).map(drop)
+    }
+
+    /// Two sound files with one id are the same case, opened twice. Without a checksum, only an id that is the digest of
+    /// the contents vouches for them, and that of a request with an idempotency key never is.
+    fn supersedes(&self, file: &SavedFile, other: &SavedFile) -> bool {
+        let matches_id = |file: &SavedFile| {
+            serde_json::from_slice(&file.bytes())
+                .is_ok_and(|fields| CaseId(id_of_contents(&fields)).key() == file.key())
+        };
+        (file.has_checksum() && other.has_checksum()) || (matches_id(file) && !matches_id(other))
+    }
 }
 
 impl Case {
     /// Reads a file.
-    pub fn decode(file: Bytes) -> Result<Self> {
-        Ok(serde_json::from_slice(&file)?)
+    pub fn decode(file: SavedFile) -> Result<Self> {
+        let case: Self = serde_json::from_slice(&file.bytes())?;
+        ensure!(CaseId(case.case.clone()).key() == file.key(), "it calls itself case {:?}", case.case);
+        Ok(case)
     }
 
     /// What a list of cases says of it.

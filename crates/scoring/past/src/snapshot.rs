@@ -8,7 +8,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parquet::basic::{Compression, Encoding, LogicalType, Type as PhysicalType, ZstdLevel};
 use parquet::data_type::{BoolType, Int64Type};
-use parquet::file::metadata::{KeyValue, RowGroupMetaData};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    FileMetaData, FooterTail, KeyValue, ParquetMetaData, ParquetMetaDataReader, ParquetMetaDataWriter, RowGroupMetaData,
+};
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
@@ -17,15 +20,18 @@ use parquet::record::{Field, Row, RowAccessor};
 use parquet::schema::types::Type;
 use serde::Serialize;
 use serde_json::{Map, Value};
-use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, Position, Superstep, Time, VertexId};
 use tidewater_programs::ABSENT;
 use utoipa::ToSchema;
+
+use crate::saved_file::{ALGORITHM, ENTRY, Format, SavedFile, add_checksum};
 
 /// Where in a place the files are.
 pub const FOLDER: &str = "snapshots";
 /// Finding a number decodes one group.
 const GROUP_ROWS: usize = 1 << 15;
+/// The checksum is the last entry of the metadata, after which come only a few bytes for each column.
+const TAIL_BYTES: usize = 64 << 10;
 
 /// When a snapshot was taken. Its file is named after this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
@@ -125,7 +131,11 @@ impl Moment {
 }
 
 /// The file of some rows, which may be in any order.
-pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
+pub fn encode(moment: Moment, metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
+    add_checksum(&moment.key(), encode_plain(metadata, columns)?)
+}
+
+pub(crate) fn encode_plain(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
     let field = |column: &Column| match column.is_boolean {
         true => Type::primitive_type_builder(&column.name, PhysicalType::BOOLEAN).build(),
         false => Type::primitive_type_builder(&column.name, PhysicalType::INT64)
@@ -174,13 +184,13 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
 }
 
 /// A file's metadata.
-pub fn metadata(file: Bytes) -> Result<Metadata> {
-    metadata_of(&SerializedFileReader::new(file)?)
+pub fn metadata(file: SavedFile) -> Result<Metadata> {
+    metadata_of(&SerializedFileReader::new(file.bytes())?)
 }
 
 /// A file's metadata, and one number's row if it has that.
-pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, Value>>)> {
-    let reader = SerializedFileReader::new(file)?;
+pub fn find(file: SavedFile, id: VertexId) -> Result<(Metadata, Option<Map<String, Value>>)> {
+    let reader = SerializedFileReader::new(file.bytes())?;
     let metadata = metadata_of(&reader)?;
     for group in (0..reader.num_row_groups()).filter(|&group| may_have(reader.metadata().row_group(group), id)) {
         for row in reader.get_row_group(group)?.get_row_iter(None)? {
@@ -195,8 +205,8 @@ pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, V
 }
 
 /// A file's metadata, and the score of every row that has one.
-pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
-    let reader = SerializedFileReader::new(file)?;
+pub fn scores(file: SavedFile) -> Result<(Metadata, Vec<Scored>)> {
+    let reader = SerializedFileReader::new(file.bytes())?;
     let metadata = metadata_of(&reader)?;
     let columns = reader.metadata().file_metadata().schema_descr().columns();
     let position = |name| columns.iter().position(|it| it.name() == name).with_context(|| format!("it has no {name}"));
@@ -210,21 +220,55 @@ pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
     Ok((metadata, rows.collect::<Result<_>>()?))
 }
 
-/// A snapshot has no checksum. One that is taken again in its superstep is the same file, or has more rows if its
-/// `min_score` is lower.
-pub(crate) fn supersedes(file: Bytes, other: Bytes) -> bool {
-    let read = |file: Bytes| {
-        let reader = SerializedFileReader::new(file)?;
-        let metadata = metadata_of(&reader)?;
-        let digests = reader.get_row_iter(None)?.map_ok(|row| checksum(0, row.to_string().as_bytes()));
-        anyhow::Ok((metadata, digests.collect::<Result<Vec<_>, _>>()?))
-    };
-    let Ok((own, own_rows)) = read(file) else { return false };
-    let Ok((other, other_rows)) = read(other) else { return true };
-    let mut own_rows = own_rows.into_iter();
-    (own.cluster, own.cutoff, own.model) == (other.cluster, other.cutoff, other.model)
-        && own.min_score < other.min_score
-        && other_rows.into_iter().all(|row| own_rows.any(|own| own == row))
+/// The checksum is an entry of the metadata, in the footer.
+pub(crate) struct Parquet;
+
+impl Format for Parquet {
+    fn find_digits(&self, file: &[u8]) -> Option<usize> {
+        let tail = file.len().saturating_sub(TAIL_BYTES);
+        let found = file[tail..].windows(ALGORITHM.len()).rposition(|bytes| bytes == ALGORITHM.as_bytes())?;
+        Some(tail + found + ALGORITHM.len())
+    }
+
+    fn has_entry(&self, file: &Bytes) -> Result<bool> {
+        let footer = ParquetMetaDataReader::new().parse_and_finish(file)?;
+        Ok(footer.file_metadata().key_value_metadata().into_iter().flatten().any(|entry| entry.key == ENTRY))
+    }
+
+    /// Only the footer is written anew, so the rows keep their bytes and their offsets.
+    fn add_entry(&self, file: Bytes, value: &str) -> Result<Vec<u8>> {
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&file)?;
+        let footer_bytes = FooterTail::try_new(file.last_chunk().context("it has no footer")?)?.metadata_length();
+        let old = footer.file_metadata();
+        let entries = old.key_value_metadata().into_iter().flatten().cloned();
+        let new = FileMetaData::new(
+            old.version(),
+            old.num_rows(),
+            old.created_by().map(String::from),
+            Some(entries.chain([KeyValue::new(ENTRY.into(), value.to_owned())]).collect()),
+            old.schema_descr_ptr(),
+            old.column_orders().cloned(),
+        );
+        let mut file = Vec::from(file);
+        file.truncate(file.len() - FOOTER_SIZE - footer_bytes);
+        ParquetMetaDataWriter::new(&mut file, &ParquetMetaData::new(new, footer.row_groups().to_vec())).finish()?;
+        Ok(file)
+    }
+
+    fn read_whole(&self, file: &SavedFile) -> Result<()> {
+        let reader = SerializedFileReader::new(file.bytes())?;
+        metadata_of(&reader)?;
+        Ok(reader.get_row_iter(None)?.try_for_each(|row| row.map(drop))?)
+    }
+
+    /// One that is taken again in its superstep has the same rows, or more if its `min_score` is lower. Without a
+    /// checksum, a lower one may as well be damage.
+    fn supersedes(&self, file: &SavedFile, other: &SavedFile) -> bool {
+        let known = |file: &SavedFile| metadata(file.clone()).ok().filter(|_| file.has_checksum());
+        known(file)
+            .zip(known(other))
+            .is_some_and(|(own, other)| own.cluster == other.cluster && own.min_score <= other.min_score)
+    }
 }
 
 fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
@@ -266,27 +310,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_snapshot_with_all_of_anothers_rows_supersedes_it() {
-        let file = |min_score, ids: &[u64]| {
-            let (cluster, rises, namesakes) = Default::default();
-            let metadata = Metadata { cluster, cutoff: 4, model: None, min_score, region: None, namesakes, rises };
-            let ids = Column { name: "id".into(), is_boolean: false, has_nulls: false, values: ids.into() };
-            encode(&metadata, &[ids]).unwrap()
-        };
-        let (few, more, changed) = (file(300, &[2, 4]), file(0, &[1, 2, 3, 4]), file(0, &[1, 2, 3, 5]));
-        let cut = more.slice(..more.len() / 2);
-        let short = file(0, &[1, 2, 3]);
-        for (one, other, outcomes) in [
-            (&more, &few, [true, false]),
-            (&few, &cut, [true, false]),
-            (&changed, &few, [false, false]),
-            (&more, &short, [false, false]),
-        ] {
-            assert_eq!([(one, other), (other, one)].map(|(a, b)| supersedes(a.clone(), b.clone())), outcomes);
-        }
-    }
-
-    #[test]
     fn a_row_is_found_in_any_group_whatever_its_id() {
         let ids = Vec::from_iter((0..40_000).flat_map(|number| [u64::MAX - 2 * number, 2 * number]));
         let column = |name: &str, value: fn(u64) -> u64| Column {
@@ -305,7 +328,8 @@ mod tests {
             namesakes: vec![7, 9],
         };
         let columns = [column("id", |id| id), column("odd", |id| id % 2), column("same", |id| id)];
-        let file = encode(&metadata, &columns).unwrap();
+        let moment = Moment { time: 70, superstep: 5 };
+        let file = SavedFile::check(&moment.key(), encode(moment, &metadata, &columns).unwrap()).unwrap();
         for id in [0, 65_534, 65_536, u64::MAX - 79_998, u64::MAX] {
             let row = find(file.clone(), id).unwrap().1;
             assert_eq!(json!(row), json!({ "id": id, "odd": id % 2 == 1, "same": (id != ABSENT).then_some(id) }));

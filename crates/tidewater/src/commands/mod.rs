@@ -80,6 +80,8 @@ pub enum Command {
     History(past::history::Arguments),
     /// Choose the score at which to alert, by how many alerts a day a team can review
     Threshold(past::threshold::Arguments),
+    /// Check every snapshot and case, and give a checksum to those that earlier releases saved without one
+    Checksum(past::checksum::Arguments),
     /// Save a ring as a case, and follow it through changes of label
     #[command(subcommand)]
     Case(past::case::Arguments),
@@ -168,6 +170,7 @@ impl Command {
             Self::Snapshot(arguments) => block_on(past::snapshot::run(arguments)),
             Self::Threshold(arguments) => block_on(past::threshold::run(arguments)),
             Self::History(arguments) => block_on(past::history::run(arguments)),
+            Self::Checksum(arguments) => block_on(past::checksum::run(arguments)),
             Self::Case(arguments) => block_on(past::case::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use super::past::{MIN_SCORE_30, RELEASED_SNAPSHOT, copy_released_past, with_changed_bit};
 use super::restore::files;
 use super::*;
 
@@ -223,39 +224,43 @@ async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound()
     }
     assert!(contents(&start_restored(&cluster, "backup", &OPTIONS).await) == sound, "a sound copy is lost");
 
-    let settings = cluster.dir().join("same-place.toml");
-    fs::write(&settings, format!("[gateway]\npast = '{}'", cluster.dir().join("past").display())).unwrap();
-    start_restored(&cluster, "backup", &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
+    restore_into_same_place(&cluster, "backup").await;
     assert!(fs::read(snapshot).unwrap() == sound[1], "the restore has left a snapshot that cannot be read");
     assert!(fs::read(case).unwrap() == sound[0], "the restore has left a case that does not match its id");
 }
 
+/// Restores a backup into a cluster that uses this one's place for snapshots and cases.
+async fn restore_into_same_place(cluster: &Cluster, backup: &str) {
+    let settings = cluster.dir().join("same-place.toml");
+    fs::write(&settings, format!("[gateway]\npast = '{}'", cluster.dir().join("past").display())).unwrap();
+    start_restored(cluster, backup, &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
+}
+
+/// Which of these copies are somewhere in a folder.
+fn found_in<const N: usize>(folder: &Path, copies: &[Vec<u8>; N]) -> [bool; N] {
+    let all = Vec::from_iter(files(folder).into_iter().map(|file| fs::read(file).unwrap()));
+    copies.each_ref().map(|copy| all.contains(copy))
+}
+
 #[tokio::test]
-async fn a_mended_case_replaces_its_damaged_copy_and_of_two_that_cannot_be_judged_neither_is_lost() {
+async fn the_sound_copy_of_a_case_or_a_snapshot_wins_whichever_side_has_it() {
     let cluster = start(&OPTIONS).await;
     apply(&cluster, "a", &test_vector()).await;
-    for command in ["case open id:3 --in past --note sound", "snapshot --to past --min-score 0"] {
-        run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();
-    }
-    let place = cluster.dir().join("past");
-    let [case, snapshot] = ["cases", "snapshots"].map(|it| files(&place.join(it)).remove(0));
-    // As with an idempotency key, this one's id is no digest of its contents.
-    let keyed = case.with_file_name("0123456789ab.json");
-    let id = case.file_stem().unwrap().to_str().unwrap();
-    fs::write(&keyed, fs::read_to_string(&case).unwrap().replace(id, "0123456789ab")).unwrap();
-    let paths = [case, keyed, snapshot];
-    let sound = paths.each_ref().map(|path| fs::read(path).unwrap());
-    let damaged = [(0, b"sound"), (1, b"sound"), (2, b"rises")].map(|(file, word)| {
-        let mut bytes = sound[file].clone();
-        bytes[sound[file].windows(word.len()).position(|it| it == word).unwrap()] ^= 1;
-        bytes
-    });
-    let save = |contents: &[Vec<u8>; 3]| paths.iter().zip(contents).for_each(|(path, it)| fs::write(path, it).unwrap());
-    let found_in = |folder: &Path| {
-        let all = Vec::from_iter(files(folder).into_iter().map(|file| fs::read(file).unwrap()));
-        [&sound, &damaged].map(|copies| copies.each_ref().map(|copy| all.contains(copy)))
+    let open = async |request: Value| {
+        post(&cluster, "/v1/cases/open", "application/json", request.to_string()).await.json()["case"].clone()
     };
-    let expected = [[true, true, true], [false, true, true]];
+    let plain = open(serde_json::json!({ "id": 3, "note": "sound" })).await;
+    // This one's id is no digest of its contents.
+    let keyed = open(serde_json::json!({ "id": 3, "note": "sound", "idempotency_key": "once" })).await;
+    run(&cluster, &["snapshot", "--to", "past", "--min-score", "30"]).unwrap();
+    let (place, backup) = (cluster.dir().join("past"), cluster.dir().join("backup"));
+    let [plain, keyed] = [plain, keyed].map(|id| place.join(format!("cases/{}.json", id.as_str().unwrap())));
+    let paths = [plain, keyed, files(&place.join("snapshots")).remove(0)];
+    let sound = paths.each_ref().map(|path| fs::read(path).unwrap());
+    // The snapshot then claims every score from 20, as one that was taken again would.
+    let damaged =
+        [(0, "sound"), (1, "sound"), (2, MIN_SCORE_30)].map(|(file, word)| with_changed_bit(&sound[file], word));
+    let save = |contents: &[Vec<u8>; 3]| paths.iter().zip(contents).for_each(|(path, it)| fs::write(path, it).unwrap());
 
     save(&damaged);
     for backup in ["backup", "first"] {
@@ -264,17 +269,42 @@ async fn a_mended_case_replaces_its_damaged_copy_and_of_two_that_cannot_be_judge
     for contents in [&sound, &sound, &damaged] {
         save(contents);
         nightly(&cluster).unwrap();
-        assert_eq!(found_in(&cluster.dir().join("backup")), expected);
+        assert_eq!([&sound, &damaged].map(|copies| found_in(&backup, copies)), [[true; 3], [false; 3]]);
     }
-    let restored = start_restored(&cluster, "backup", &OPTIONS).await;
-    assert_eq!(found_in(&restored.dir().join("past")), expected);
+    for backup in ["backup", "first"] {
+        restore_into_same_place(&cluster, backup).await;
+        assert!(paths.each_ref().map(|path| fs::read(path).unwrap()) == sound, "after a restore of {backup}");
+    }
 
-    save(&sound);
-    let settings = cluster.dir().join("same-place.toml");
-    fs::write(&settings, format!("[gateway]\npast = '{}'", place.display())).unwrap();
-    start_restored(&cluster, "first", &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
-    assert_eq!(found_in(&place), expected);
-    assert!(paths.map(|path| fs::read(path).unwrap()) == sound, "the restore has replaced a sound file");
+    run(&cluster, &["snapshot", "--to", "past", "--min-score", "0"]).unwrap();
+    nightly(&cluster).unwrap();
+    let newest =
+        files(&place.join("snapshots")).into_iter().map(|file| fs::read(file).unwrap()).find(|it| *it != sound[2]);
+    assert_eq!(found_in(&backup, &[newest.unwrap()]), [true]);
+}
+
+#[tokio::test]
+async fn of_two_copies_that_no_checksum_can_judge_neither_is_lost() {
+    let cluster = start(&OPTIONS).await;
+    let (path, backup) = (copy_released_past(&cluster).join(RELEASED_SNAPSHOT), cluster.dir().join("backup"));
+    let sound = fs::read(&path).unwrap();
+    let copies = [with_changed_bit(&sound, MIN_SCORE_30), sound];
+    nightly(&cluster).unwrap();
+
+    fs::write(&path, &copies[0]).unwrap();
+    restore_into_same_place(&cluster, "backup").await;
+    assert!(fs::read(&path).unwrap() == copies[0]);
+    // A checksum that is added after the damage vouches for nothing.
+    for _ in 0..2 {
+        assert!(nightly(&cluster).unwrap_err().contains("no checksum tells which is sound"));
+        assert_eq!(found_in(&backup, &copies), [false, true]);
+        run(&cluster, &["checksum", "--in", "past"]).unwrap();
+    }
+
+    fs::write(&path, &copies[1]).unwrap();
+    run(&cluster, &["checksum", "--in", "past"]).unwrap();
+    nightly(&cluster).unwrap();
+    assert_eq!(found_in(&backup, &[fs::read(&path).unwrap()]), [true]);
 }
 
 #[tokio::test]

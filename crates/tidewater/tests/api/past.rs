@@ -1,8 +1,30 @@
 //! Snapshots, a number's history, and cases.
 
+use std::fs;
+use std::path::PathBuf;
+
 use serde_json::json;
 
 use super::*;
+
+pub const RELEASED_SNAPSHOT: &str = "snapshots/70-13.parquet";
+const RELEASED_CASE: &str = "cases/380abecd8b95.json";
+/// A snapshot's `min_score`, up to the first digit of 30.
+pub const MIN_SCORE_30: &str = "min_score\x18\x023";
+
+/// Gives a cluster's place the files that the last release without checksums saved of a ring of three.
+pub fn copy_released_past(cluster: &Cluster) -> PathBuf {
+    let (samples, place) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/past/."), cluster.dir().join("past"));
+    assert!(Command::new("cp").args(["-r", samples]).arg(&place).status().unwrap().success());
+    place
+}
+
+/// Changes the last byte of a word in a file, which can then still be parsed.
+pub fn with_changed_bit(file: &[u8], word: &str) -> Vec<u8> {
+    let mut changed = file.to_vec();
+    changed[file.windows(word.len()).position(|it| it == word.as_bytes()).unwrap() + word.len() - 1] ^= 1;
+    changed
+}
 
 fn json_of(cluster: &Cluster, command: &str) -> Value {
     let arguments = Vec::from_iter(command.split(' ').chain(["--json"]));
@@ -48,10 +70,10 @@ async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_
         run(&cluster, &["history", "2", "--from", "past", "--at", "1699999999"]).unwrap_err().contains("no snapshot")
     );
     assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap().contains("below 1001"));
-    std::fs::write(cluster.dir().join("past/snapshots/1-1.parquet"), "torn").unwrap();
+    fs::write(cluster.dir().join("past/snapshots/1-1.parquet"), "torn").unwrap();
     assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap_err().contains("1-1.parquet"));
     get(&cluster, "/v1/subscribers/2/history").await.assert_refused(422, "1-1.parquet");
-    std::fs::File::create(cluster.dir().join("past/snapshots/1-1.parquet")).unwrap().set_len(1 << 30).unwrap();
+    fs::File::create(cluster.dir().join("past/snapshots/1-1.parquet")).unwrap().set_len(1 << 30).unwrap();
     get(&cluster, "/v1/subscribers/2/history").await.assert_refused(422, "up to 128 MiB");
 }
 
@@ -202,7 +224,7 @@ async fn neither_a_note_nor_a_damaged_file_hides_another_case() {
     assert!(!json.contains(['\u{9b}', '\u{202e}']));
     assert!(serde_json::from_str::<Vec<Value>>(&json).unwrap().iter().any(|case| case["note"] == NOTE));
 
-    std::fs::write(cluster.dir().join(format!("past/cases/{damaged}.json")), "{").unwrap();
+    fs::write(cluster.dir().join(format!("past/cases/{damaged}.json")), "{").unwrap();
     let error = run(&cluster, &["case", "list", "--in", NOTE]).unwrap_err();
     assert!(error.contains(r"a\u001b[1A"), "{error:?}");
     let listed = get(&cluster, "/v1/cases").await.json();
@@ -219,7 +241,7 @@ async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
     // Everyone is a suspect in two rounds, and in the last only those with several contacts are.
     let round = |if_alone: i16| json!([{ "splits": vec![("all.contacts", 1); 5], "leaves": ([[if_alone; 16], [200; 16]].concat()) }]);
     let model = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&model, json!({ "version": 4, "rounds": ([200, 200, -200].map(round)) }).to_string()).unwrap();
+    fs::write(&model, json!({ "version": 4, "rounds": ([200, 200, -200].map(round)) }).to_string()).unwrap();
     let cluster =
         start(&["--workers", "2", "--programs", "suspicion", "--model", model.path().to_str().unwrap()]).await;
     let mut ring = Vec::from_iter(1..=10);
@@ -290,13 +312,57 @@ async fn a_snapshot_neither_replaces_nor_stands_for_another_clusters() {
     apply(&cluster, "calls", &[insert(1, 2, 1, 70)]).await;
     post(&cluster, "/v1/pins", "application/json", "").await.json();
     run(&cluster, &["snapshot", "--to", "past"]).unwrap();
-    let path = std::fs::read_dir(cluster.dir().join("past/snapshots")).unwrap().next().unwrap().unwrap().path();
+    let path = fs::read_dir(cluster.dir().join("past/snapshots")).unwrap().next().unwrap().unwrap().path();
     let own = cluster.client().status(Wanted::LATEST).await.unwrap().value.cluster.to_string();
-    let saved = std::fs::read(&path).unwrap();
+    let saved = fs::read(&path).unwrap();
     let foreign = regex::bytes::Regex::new(&own).unwrap().replace(&saved, b"00ff00ff00ff00ff");
-    std::fs::write(&path, &foreign).unwrap();
+    fs::write(&path, &foreign).unwrap();
     let outcome = run(&cluster, &["snapshot", "--to", "past"]);
-    let is_of_later_superstep = std::fs::read_dir(path.parent().unwrap()).unwrap().count() == 2;
+    let is_of_later_superstep = fs::read_dir(path.parent().unwrap()).unwrap().count() == 2;
     assert!(is_of_later_superstep || outcome.unwrap_err().contains("another cluster"));
-    assert!(std::fs::read(&path).unwrap() == *foreign);
+    assert!(fs::read(&path).unwrap() == *foreign);
+}
+
+#[tokio::test]
+async fn released_files_say_the_same_once_they_have_checksums_and_then_every_reader_refuses_a_changed_bit() {
+    let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
+    apply(&cluster, "ring", &Vec::from_iter(pairs(&[1, 2, 3]).map(|(src, dst)| insert(src, dst, 9, 70)))).await;
+    let place = copy_released_past(&cluster);
+    let said = || ["history id:3 --from past", "case list --in past"].map(|command| json_of(&cluster, command));
+    let checksum = || run(&cluster, &["checksum", "--in", "past"]);
+    let released = said();
+    assert_eq!([&released[0]["history"][0]["row"]["score"], &released[1][0]["note"]], [&json!(1000), &json!("sound")]);
+    assert!(checksum().unwrap().contains("checksums: 0. Given one now: 2."));
+    assert!(checksum().unwrap().contains("checksums: 2. Given one now: 0."));
+    assert_eq!(said(), released);
+
+    for (key, word) in [(RELEASED_SNAPSHOT, MIN_SCORE_30), (RELEASED_CASE, "sound")] {
+        fs::write(place.join(key), with_changed_bit(&fs::read(place.join(key)).unwrap(), word)).unwrap();
+    }
+    for command in [
+        "history id:3 --from past",
+        "threshold --alerts-a-day 5 --from past",
+        "case show 380abecd8b95 --in past",
+        "case list --in past",
+        "checksum --in past",
+    ] {
+        let said = run(&cluster, &Vec::from_iter(command.split(' '))).unwrap_err();
+        assert!(said.contains("checksum does not match"), "{command}: {said}");
+    }
+    for path in ["/v1/subscribers/3/history", "/v1/cases/380abecd8b95"] {
+        get(&cluster, path).await.assert_refused(422, "checksum does not match");
+    }
+    assert_eq!(get(&cluster, "/v1/cases").await.json()["cases"], json!([]));
+}
+
+#[tokio::test]
+async fn a_case_that_is_opened_again_is_not_confirmed_on_the_strength_of_a_damaged_file() {
+    let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
+    apply(&cluster, "call", &[insert(1, 2, 9, 70)]).await;
+    let request = json!({ "id": 1, "idempotency_key": "once" }).to_string();
+    let open = async || post(&cluster, "/v1/cases/open", "application/json", request.clone()).await.json();
+    let id = open().await["case"].as_str().unwrap().to_owned();
+    fs::write(cluster.dir().join(format!("past/cases/{id}.json")), "{").unwrap();
+    assert_eq!(open().await["case"], id);
+    assert_eq!(get(&cluster, &format!("/v1/cases/{id}")).await.json()["opened"]["case"], id);
 }

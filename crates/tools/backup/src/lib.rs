@@ -27,8 +27,10 @@ use tidewater_command::connection::Connection;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
-use tidewater_past::rival_key;
-use tidewater_protocol::control::{BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
+use tidewater_past::SavedFile;
+use tidewater_protocol::control::{
+    BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, Vouched,
+};
 use tidewater_settings::{self as settings, Written};
 use tidewater_storage::StoreSpec;
 
@@ -41,7 +43,7 @@ use self::disputed::fall_back_on_disputed;
 use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin, is_trimmed};
 use self::succession::{
-    ADVICE, add_copy, copies_in, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots,
+    ADVICE, better_copy, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots,
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -335,9 +337,17 @@ impl<O: Origin> Draft<'_, O> {
             Some(Err(why)) => return go_without(why),
             None => return Ok(false),
         };
-        for name in keys.iter().map(|key| format!("{PAST_PREFIX}{key}")) {
+        for key in keys {
+            let name = format!("{PAST_PREFIX}{key}");
             match self.origin.object(&name).await {
-                Ok(Some(file)) => self.put_better(&name, file, old).await?,
+                Ok(Some(file)) => {
+                    if !key.starts_with(PAST_MARKS)
+                        && let Err(why) = SavedFile::check(key, file.clone())
+                    {
+                        eprintln!("The cluster's {name} cannot be read: {why:#}.");
+                    }
+                    self.put_better(&name, file, old).await?;
+                }
                 Ok(None) => eprintln!("{name} is left out: it has just been deleted, or Tidewater did not name it."),
                 Err(error) => return go_without(&error),
             }
@@ -362,34 +372,29 @@ impl<O: Origin> Draft<'_, O> {
         Ok(())
     }
 
-    /// Puts the best copy of a case, a snapshot or an index. Where nothing tells, the oldest stays, and the others are its rivals.
-    async fn put_better(&self, name: &str, object: Bytes, old: &[Manifest]) -> Result<()> {
-        let (own, mut kept) = (Digest::of(&object), Vec::new());
-        for old in old {
-            for (copy, digest) in copies_in(old, name) {
-                let copy = if *digest == own { Ok(object.clone()) } else { self.archive.get(old, copy).await };
-                let copy = copy.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
-                add_copy(name, &mut kept, copy);
-            }
+    /// Puts the cluster's copy of a case, a snapshot or an index, unless an old backup has a better one.
+    async fn put_better(&self, name: &str, own: Bytes, old: &[Manifest]) -> Result<()> {
+        let (run, place, mut best) = (&self.run, &self.archive.place, own.clone());
+        let digest = Digest::of(&own);
+        for old in old.iter().filter(|old| old.objects.get(name).is_some_and(|saved| *saved != digest)) {
+            let saved = self.archive.get(old, name).await;
+            let saved = saved.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
+            let undecided = || {
+                format!(
+                    "the cluster's {name} differs from {}/{name} in {place}, and no checksum tells which is sound. If the \
+                     backup's is, copy that back. If the cluster's is, {ADVICE}",
+                    old.run
+                )
+            };
+            best = better_copy(name, &saved, &best).with_context(undecided)?.clone();
         }
-        add_copy(name, &mut kept, object.clone());
-        let (run, place) = (&self.run, &self.archive.place);
-        match kept.iter().position(|copy| *copy == object) {
-            Some(0) => {}
-            Some(_) => eprintln!(
-                "The cluster's {name} differs from the old backup's, and nothing tells which is sound, so both are kept. If \
-                 {run}/{name} in {place} is, copy that back. If the cluster's is, choose another --out."
-            ),
-            None => eprintln!(
+        if best != own {
+            eprintln!(
                 "The cluster's {name} is damaged, or lacks what the old backup's has, so that is kept. To mend it, copy \
                  {run}/{name} from {place}."
-            ),
+            );
         }
-        let key = name.strip_prefix(PAST_PREFIX).unwrap_or(name);
-        for rival in kept.drain(1..) {
-            self.put(&format!("{PAST_PREFIX}{}", rival_key(key, &rival)), rival).await?;
-        }
-        self.put(name, kept.remove(0)).await
+        self.put(name, best).await
     }
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tidewater_host::Store;
+use tidewater_past::SavedFile;
 use tidewater_settings::Written;
 use tidewater_storage::{StoreSpec, open_store};
 
@@ -56,10 +57,11 @@ impl Place {
         outcome.with_context(|| format!("cannot look for {key} in {}", self.name))
     }
 
-    /// Reads a file, and names it in any error of `parse`.
-    pub async fn read<T>(&self, key: &str, parse: impl FnOnce(Bytes) -> Result<T>) -> Result<T> {
-        let file = persist(async || self.store.get(key).await).await;
-        file.map_err(Into::into).and_then(parse).with_context(|| format!("cannot read {key} in {}", self.name))
+    /// Reads and checks a file, and names it in any error of `parse`.
+    pub async fn read<T>(&self, key: &str, parse: impl FnOnce(SavedFile) -> Result<T>) -> Result<T> {
+        let file = persist(async || self.store.get(key).await).await.map_err(Into::into);
+        let parsed = file.and_then(|file| SavedFile::check(key, file)).and_then(parse);
+        parsed.with_context(|| format!("cannot read {key} in {}", self.name))
     }
 
     /// The keys in one of its folders.

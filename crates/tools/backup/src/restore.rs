@@ -12,7 +12,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
-use tidewater_past::{RIVALS, rival_key};
+use tidewater_past::better_copy;
 use tidewater_protocol::control::{
     BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
 };
@@ -165,18 +165,24 @@ async fn copy_past(backup: &Backup, place: Option<&Written<StoreSpec>>) -> Resul
     let store = crate::place::create_store(place.clone())?;
     for key in keys {
         let file = backup.get(&format!("{PAST_PREFIX}{key}")).await?;
-        let supersedes = |one: &Bytes, other: &Bytes| tidewater_past::supersedes(key, one.clone(), other.clone());
-        let target = match persist(async || store.get(key).await).await {
-            Err(StoreError::Missing(_)) => key.to_owned(),
+        let is_wanted = match persist(async || store.get(key).await).await {
+            Err(StoreError::Missing(_)) => true,
             Err(error) => return Err(error).with_context(|| format!("cannot read {key} in {place}")),
-            Ok(found) if found == file || supersedes(&found, &file) => continue,
-            Ok(found) if supersedes(&file, &found) => key.to_owned(),
-            Ok(_) => rival_key(key, &file),
+            Ok(found) => {
+                let better = better_copy(key, &found, &file);
+                if better.is_none() {
+                    eprintln!(
+                        "{key} in {place} differs from {}/{PAST_PREFIX}{key} in the backup, and no checksum tells which is \
+                         sound. It is left as it is, so keep the backup until you know.",
+                        backup.manifest.run
+                    );
+                }
+                better.is_some_and(|better| *better != found)
+            }
         };
-        let outcome = persist(async || store.put(&target, file.clone()).await).await;
-        outcome.with_context(|| format!("cannot write {target} in {place}"))?;
-        if target.starts_with(RIVALS) {
-            eprintln!("{target} in {place} differs from the file that is served, and nothing tells which is sound.");
+        if is_wanted {
+            let outcome = persist(async || store.put(key, file.clone()).await).await;
+            outcome.with_context(|| format!("cannot write {key} in {place}"))?;
         }
     }
     Ok(())

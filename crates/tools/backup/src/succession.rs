@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{IndexNode, IndexSegment};
-use tidewater_past::{case, rivals_of};
+use tidewater_past::case;
 use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 
 use super::archive::{Archive, Manifest, Occupant};
@@ -59,35 +59,13 @@ pub fn ensure_lacks_no_more(archive: &Archive, old: &Manifest, new: &Finished) -
     }
 }
 
-/// Whether a case, a snapshot or an index may take the place of an `other` copy. An index has a checksum, so of two copies
-/// one always may.
-fn supersedes(name: &str, copy: &Bytes, other: &Bytes) -> bool {
+/// Which to keep of the `old` backup's copy of a case, a snapshot or an index, and the cluster's `new` one. `None` if
+/// nothing tells.
+pub fn better_copy<'a>(name: &str, old: &'a Bytes, new: &'a Bytes) -> Option<&'a Bytes> {
     let is_sound = |index: &Bytes| IndexNode::decode(index).is_ok() || IndexSegment::decode(index).is_ok();
     match name.strip_prefix(PAST_PREFIX) {
-        Some(key) => copy == other || tidewater_past::supersedes(key, copy.clone(), other.clone()),
-        None => is_sound(copy) || !is_sound(other),
-    }
-}
-
-/// The names of the old backup's copies of an object: its own, and then its rivals'.
-pub fn copies_in<'a>(old: &'a Manifest, name: &str) -> impl Iterator<Item = (&'a String, &'a Digest)> + use<'a> {
-    let rivals = name.strip_prefix(PAST_PREFIX).map(|key| {
-        let prefix = format!("{PAST_PREFIX}{}", rivals_of(key));
-        old.objects.range(prefix.clone()..).take_while(move |(name, _)| name.starts_with(&prefix))
-    });
-    old.objects.get_key_value(name).into_iter().chain(rivals.into_iter().flatten())
-}
-
-/// Adds a later `copy` to those that are `kept`, so that nothing is lost and none is kept in vain. It takes the place of
-/// the first that it supersedes.
-pub fn add_copy(name: &str, kept: &mut Vec<Bytes>, copy: Bytes) {
-    match kept.iter().position(|other| supersedes(name, &copy, other)) {
-        Some(place) => {
-            kept.retain(|other| !supersedes(name, &copy, other));
-            kept.insert(place, copy);
-        }
-        None if kept.iter().any(|other| supersedes(name, other, &copy)) => {}
-        None => kept.push(copy),
+        Some(key) => tidewater_past::better_copy(key, old, new),
+        None => Some(if is_sound(old) && !is_sound(new) { old } else { new }),
     }
 }
 

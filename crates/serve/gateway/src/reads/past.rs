@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::VertexId;
+use tidewater_past::SavedFile;
 use tidewater_past::case::{self, Case, CaseId, CaseSummary};
 use tidewater_past::snapshot::{self, Entry, History, Moment};
 
@@ -62,12 +63,14 @@ impl Past {
         Ok((cases, unreadable))
     }
 
-    /// Saves a case, unless the very same one is there already.
+    /// Saves a case, unless the very same one is there already, and can be read.
     pub async fn save(&self, id: &CaseId, file: Bytes) -> Result<(), Refusal> {
-        if !self.store()?.contains(&id.key()).await? {
-            self.store()?.put(&id.key(), file).await?;
+        match self.case(id).await {
+            Err(refusal) if [StatusCode::NOT_FOUND, StatusCode::UNPROCESSABLE_ENTITY].contains(&refusal.status) => {
+                Ok(self.store()?.put(&id.key(), file).await?)
+            }
+            outcome => outcome.map(drop),
         }
-        Ok(())
     }
 
     pub fn store(&self) -> Result<&dyn Store, Refusal> {
@@ -75,10 +78,10 @@ impl Past {
         self.store.as_deref().ok_or_else(|| Refusal::new(StatusCode::CONFLICT, advice))
     }
 
-    async fn read<T: Send + 'static, E: Display + Send + 'static>(
+    async fn read<T: Send + 'static, E: Display>(
         &self,
         key: &str,
-        parse: impl FnOnce(Bytes) -> Result<T, E> + Send + 'static,
+        parse: impl FnOnce(SavedFile) -> Result<T, E> + Send + 'static,
     ) -> Result<T, Refusal> {
         let unreadable = |why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, format!("cannot read {key}: {why}"));
         let bytes = match self.store()?.size(key).await {
@@ -89,7 +92,11 @@ impl Past {
             let limit = PAST_FILE_BYTES_MAX >> 20;
             return Err(unreadable(format!("a gateway reads files of up to {limit} MiB; use the command line")));
         }
-        let file = self.store()?.get(key).await?;
-        offload(move || parse(file)).await?.map_err(|why| unreadable(format!("{why:#}")))
+        let (file, name) = (self.store()?.get(key).await?, key.to_owned());
+        let reading = move || {
+            let file = SavedFile::check(&name, file).map_err(|why| format!("{why:#}"))?;
+            parse(file).map_err(|why| format!("{why:#}"))
+        };
+        offload(reading).await?.map_err(unreadable)
     }
 }

@@ -1,6 +1,7 @@
 //! The past, as files in a folder or on S3: snapshots of what was served, and cases. None of it changes a cluster.
 
 pub mod case;
+pub mod checksum;
 pub mod history;
 pub mod snapshot;
 pub mod threshold;

@@ -118,7 +118,7 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
             return Ok(());
         }
     }
-    place.put(&moment.key(), snapshot::encode(&metadata, &columns)?).await?;
+    place.put(&moment.key(), snapshot::encode(moment, &metadata, &columns)?).await?;
     println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
     Ok(())
 }
