@@ -59,6 +59,9 @@ pub struct ComparisonWanted {
     /// All the numbers that are known to be fraud, at most 150,000. Everyone else counts as honest.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcomes: Option<Vec<u64>>,
+    /// Vouches that a model which does not say what it has learned from was trained on none of the outcomes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub held_out: bool,
 }
 
 /// The most outcomes that a comparison takes.
@@ -82,13 +85,19 @@ pub struct Comparison {
     /// Which score is better, if outcomes were given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verdict: Option<Verdict>,
+    /// How many unflagged outcomes in the graph are left out of the verdict, since either model may have learned from them.
+    #[serde(default)]
+    pub learned_outcomes: u64,
+    /// Why there is no verdict, though outcomes were given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub why_no_verdict: Option<String>,
 }
 
 /// How well the `score` that is on trial finds the outcomes, beside the one that it would replace. Flagged subscribers are
-/// left out, since they are known.
+/// left out, since they are known, and so are outcomes that either model has learned from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Verdict {
-    /// How many of the outcomes are in the graph, and not flagged.
+    /// How many of the outcomes are in the graph, and neither flagged nor learned from.
     pub fraud: u64,
     /// By the served score.
     pub served: Detection,

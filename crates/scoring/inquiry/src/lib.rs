@@ -16,4 +16,4 @@ pub use error::InquiryError;
 pub use inquiry::{Inquiry, lookup, marks, neighbourhoods, time_resolution};
 pub use profile::{Alert, Profile};
 pub use reasons::{EXPLAINED_CONTACTS_MAX, balance, counted};
-pub use scorer::{Json, ScoreSchema, Scorer, Scorers};
+pub use scorer::{IsExample, Json, ScoreSchema, Scorer, Scorers};

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use tidewater_frontend::ReadError;
 use tidewater_model::VertexId;
-use tidewater_programs::Row;
+use tidewater_programs::{ModelFile, ProgramSpec, Row};
 use tidewater_protocol::results::Layout;
 
 use crate::{Inquiry, InquiryError};
 
 /// A part of an answer whose shape is the scorer's own. It must serialise as an object.
 pub type Json = Box<dyn erased_serde::Serialize + Send + Sync>;
+
+/// Whether a model may have been told in training that a number is fraud.
+pub type IsExample = Box<dyn Fn(VertexId) -> bool + Send + Sync>;
 
 /// What a program's columns mean to analysts.
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +94,11 @@ pub trait Scorer: Send + Sync + 'static {
         true
     }
 
+    /// The fraud that a model has learned from, by which it must not be judged. `None` if the model does not say.
+    fn examples(&self, _model: &ModelFile) -> Option<IsExample> {
+        None
+    }
+
     /// Why a subscriber's score is what it is, naming at most `limit` contacts.
     async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError>;
 }
@@ -118,6 +126,12 @@ impl Scorers {
             Some(name) => layout.program(name).ok_or_else(|| ReadError::UnknownProgram(name.into())),
             None => Ok(layout.schemas.iter().position(|schema| self.get(&schema.name).is_some()).unwrap_or(0)),
         }
+    }
+
+    /// The fraud that a program has learned from, which is none if it has no model. `None` if that is not known.
+    pub fn examples(&self, program: &ProgramSpec) -> Option<IsExample> {
+        let Some(model) = &program.model else { return Some(Box::new(|_| false)) };
+        self.get(&program.name)?.1.examples(model)
     }
 
     pub(crate) fn get(&self, program: &str) -> Option<&(ScoreSchema, Arc<dyn Scorer>)> {

@@ -21,6 +21,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod examples;
 mod facts;
 mod features;
 mod fields;

@@ -6,8 +6,10 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tidewater_model::VertexId;
 use tidewater_programs::{Prefixes, TriangleLimit};
 
+use crate::examples::Examples;
 use crate::features::{self, CONTACT_FEATURES, FEATURES, Features};
 use crate::fields::SHARED_FEATURES;
 use crate::forest::{self, Audience, DEPTH, Forest, LEAVES, Split, Tree};
@@ -16,6 +18,12 @@ use crate::forest::{self, Audience, DEPTH, Forest, LEAVES, Split, Tree};
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
 const ROUNDS_MAX: usize = 8;
 const TREES_MAX: usize = 256;
+/// The digests of the models that earlier releases came with, which clusters go on running. They saw no real number.
+const RELEASED_MODELS: [&str; 3] = [
+    "bebfba96210daf5dad0ff69a7639a2eb62dd06f690095da4e74b449a3bf72856",
+    "21e74a0648b3cc8819aa4eccf4b4b4950230265c44fccaf11818610a46036dd2",
+    "7953de02dd05a3fc3b0d37428c556df0945ddba4b09ce84236c383ef85b0a2dc",
+];
 
 /// It covers the meaning of the features and the rule for who is scored, as well as the form of the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +77,8 @@ pub struct Model {
     version: Version,
     /// The ranges of numbers that are costly to call.
     costly: Prefixes,
+    /// The fraud that it was trained on, if its file says. No score depends on it.
+    examples: Option<Examples>,
     rounds: Vec<Forest>,
     reads_fields: bool,
     reads_shared_handsets: bool,
@@ -105,6 +115,7 @@ struct Header {
 struct Body {
     #[serde(default)]
     costly: String,
+    examples: Option<Examples>,
     rounds: Vec<Vec<WrittenTree>>,
 }
 
@@ -141,6 +152,7 @@ impl Model {
         Ok(Self {
             version,
             costly: Prefixes::default(),
+            examples: None,
             reads_fields: asks_from(CONTACT_FEATURES) || trees().any(|tree| tree.audience != Audience::Everyone),
             reads_shared_handsets: asks_from(FEATURES - SHARED_FEATURES),
             rounds: rounds.into_iter().map(Forest::new).collect(),
@@ -150,6 +162,17 @@ impl Model {
     /// The same trees, for which these ranges of numbers are the costly ones.
     pub fn with_costly(self, costly: Prefixes) -> Self {
         Self { costly, ..self }
+    }
+
+    /// The same trees, whose file says that they have learned to find these numbers.
+    pub fn with_examples(self, fraud: &[VertexId]) -> Self {
+        Self { examples: Some(Examples::new(fraud)), ..self }
+    }
+
+    /// `None` for a trained model whose file does not say what it learned from.
+    pub(crate) fn examples(&self) -> Option<Examples> {
+        let is_built_in = || *self == Self::built_in() || RELEASED_MODELS.contains(&self.digest().as_str());
+        self.examples.clone().or_else(|| is_built_in().then(|| Examples::new(&[])))
     }
 
     /// The ranges of numbers that it takes to be costly to call.
@@ -181,7 +204,7 @@ impl Model {
             4 => Version::Four,
             other => return Err(ModelError::Version(other)),
         };
-        let Body { costly, rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
+        let Body { costly, examples, rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
         let names = features::names();
         let tree = |written: WrittenTree| {
             let mut splits = [Split::default(); DEPTH];
@@ -201,7 +224,7 @@ impl Model {
         if model.reads_fields && version == Version::Three {
             return Err(ModelError::Fields);
         }
-        Ok(model.with_costly(costly.parse().map_err(ModelError::Costly)?))
+        Ok(Self { examples, ..model }.with_costly(costly.parse().map_err(ModelError::Costly)?))
     }
 
     /// The file: JSON, with a line for each tree.
@@ -216,7 +239,9 @@ impl Model {
         let rounds: Vec<_> = self.rounds.iter().map(Forest::trees).map(round).collect();
         let costly =
             if self.costly == Prefixes::default() { String::new() } else { format!("\"costly\":\"{}\",", self.costly) };
-        format!("{{\"version\":{},{costly}\"rounds\":[{}]}}\n", self.version as u32, rounds.join(","))
+        let examples = self.examples.as_ref().map(|it| serde_json::to_string(it).expect("a filter is plain data"));
+        let examples = examples.map(|text| format!(",\n\"examples\":{text}")).unwrap_or_default();
+        format!("{{\"version\":{},{costly}\"rounds\":[{}]{examples}}}\n", self.version as u32, rounds.join(","))
     }
 
     /// The SHA-256 of [`Model::encode`], in hexadecimal. It does not depend on how a file was laid out.

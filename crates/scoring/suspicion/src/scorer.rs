@@ -4,10 +4,10 @@ use async_trait::async_trait;
 use serde::Serialize;
 use tidewater_api::Reason;
 use tidewater_inquiry::{
-    EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, Json, ScoreSchema, Scorer, shared_handsets, unpacked,
+    EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, IsExample, Json, ScoreSchema, Scorer, shared_handsets, unpacked,
 };
 use tidewater_model::VertexId;
-use tidewater_programs::Row;
+use tidewater_programs::{ModelFile, Row};
 
 use crate::features::Contact;
 use crate::fields::{FieldFacts, OtherUser};
@@ -52,6 +52,11 @@ impl Scorer for SuspicionScorer {
     /// Anyone who is no suspect has its own number for a label, which suspects may have taken from it in an earlier round.
     fn is_member(&self, row: &Row) -> bool {
         Standing::new(0, false, false).after(SubscriberRow::from_row(*row).score as u16).is_suspect()
+    }
+
+    fn examples(&self, model: &ModelFile) -> Option<IsExample> {
+        let examples = model.text().ok()?.parse::<Model>().ok()?.examples()?;
+        Some(Box::new(move |id| examples.may_contain(id)))
     }
 
     async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError> {

@@ -47,9 +47,13 @@ pub enum Arguments {
         #[arg(long, value_name = "N")]
         subscribers: Option<u64>,
         /// Say which score better finds these: all the numbers that are known to be fraud, with a header and then one a
-        /// line. Those that are flagged in the cluster are left out
+        /// line. Those that are flagged in the cluster are left out, and so are those that either model has learned from
         #[arg(long, value_name = "FILE")]
         outcomes: Option<PathBuf>,
+        /// Vouch that a model which does not say what it has learned from, such as one that an earlier release trained, has
+        /// seen none of the outcomes
+        #[arg(long, requires = "outcomes")]
+        held_out: bool,
         #[command(flatten)]
         region: Region,
         #[command(flatten)]
@@ -81,7 +85,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Arguments::Status(Common { output, connection }) => {
             output.print(&connection.client()?.serving().await?, describe)
         }
-        Arguments::Compare { subscribers, outcomes, region, common: Common { output, connection } } => {
+        Arguments::Compare { subscribers, outcomes, held_out, region, common: Common { output, connection } } => {
             let client = connection.client()?;
             let outcomes = match outcomes {
                 Some(path) => Some(region.subscribers(&client, &[], Some(&path)).await?),
@@ -92,7 +96,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 "a comparison takes at most {OUTCOMES_MAX} outcomes"
             );
             output.print(
-                &client.compare_shadow_by(&ComparisonWanted { subscribers, outcomes }).await?,
+                &client.compare_shadow_by(&ComparisonWanted { subscribers, outcomes, held_out }).await?,
                 describe_comparison,
             )
         }
@@ -144,7 +148,17 @@ fn describe(Serving { programs, boundary, shadow, .. }: &Serving) -> String {
 }
 
 fn describe_comparison(comparison: &Comparison) -> String {
-    let Comparison { cutoff, same_graph, vertices, compared, columns, unconverged, verdict } = comparison;
+    let Comparison {
+        cutoff,
+        same_graph,
+        vertices,
+        compared,
+        columns,
+        unconverged,
+        verdict,
+        learned_outcomes,
+        why_no_verdict,
+    } = comparison;
     let name = |it: &ColumnDifference| match it.served_program == it.shadow_program {
         true => format!("{} {}", it.served_program, it.column),
         false => format!("{} to {} {}", it.served_program, it.shadow_program, it.column),
@@ -173,7 +187,12 @@ fn describe_comparison(comparison: &Comparison) -> String {
             ));
         }
     }
+    if *learned_outcomes > 0 {
+        let learned = HumanCount(*learned_outcomes);
+        parts.push(format!("Outcomes that are left out, since a model has learned from them or may have: {learned}."));
+    }
     parts.extend(verdict.clone().map(describe_verdict));
+    parts.extend(why_no_verdict.iter().map(|why| format!("There is no verdict: {why}.")));
     parts.join("\n\n")
 }
 

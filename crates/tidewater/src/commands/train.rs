@@ -99,7 +99,7 @@ fn from_outcomes(labelled: &Labelled, built_in: &Model) -> Result<Model> {
     ensure!(labelled.fraud() > 0, "none of the outcomes is among these calls, so there is no fraud to learn from");
     let progress = rounds_bar(built_in, usize::from(FOLDS) + 1)?;
     let qualities = [labelled.quality(built_in), labelled.trial(built_in, &|| progress.inc(1))?];
-    let model = labelled.tune(built_in, &|| progress.inc(1))?;
+    let model = labelled.tune(built_in, &|| progress.inc(1))?.with_examples(&labelled.fraud_ids());
     progress.finish_and_clear();
     println!("{}", outcomes_report(qualities, labelled.evidence().is_sample()));
     Ok(model)
@@ -110,7 +110,10 @@ fn from_flags(evidence: &Evidence, built_in: &Model, wanted: Option<Passes>) -> 
     let progress = rounds_bar(built_in, 2 * (usize::from(FOLDS) + 1))?;
     let signs = evidence.trial(built_in, &|| progress.inc(1))?;
     let chosen = Signs::choose(&signs);
-    let model = evidence.tune(built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
+    let mut model = evidence.tune(built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
+    if model != Model::built_in() {
+        model = model.with_examples(&evidence.flagged_ids());
+    }
     progress.finish_and_clear();
     println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, wanted.unwrap_or(chosen)));
     Ok(model)

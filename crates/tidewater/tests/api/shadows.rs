@@ -185,3 +185,48 @@ async fn a_comparison_names_a_program_that_has_not_converged_and_leaves_the_unre
         assert!(comparison.contains(words), "{comparison}");
     }
 }
+
+#[tokio::test]
+async fn no_model_is_judged_by_the_outcomes_that_it_has_learned_from() {
+    let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "suspicion"]).await;
+    let inside = (0..72).flat_map(|src| (src / 12 * 12..src).map(move |dst| (src, dst, 9)));
+    let calls = Vec::from_iter(inside.chain((1_000..3_000).map(|stranger| (stranger % 72, stranger, 1))));
+    apply(&cluster, "calls", &Vec::from_iter(calls.iter().map(|&(src, dst, weight)| insert(src, dst, weight, 70))))
+        .await;
+    let rows = String::from_iter(calls.iter().map(|(src, dst, weight)| format!("{src},{dst},{weight},1700000000\n")));
+    fs::write(cluster.dir().join("calls.csv"), format!("src,dst,weight,time\n{rows}")).unwrap();
+    for (name, ids) in [("one", 0..1), ("early", 0..24), ("later", 24..36), ("all", 0..72)] {
+        let lines = String::from_iter(ids.map(|id| format!("{id}\n")));
+        fs::write(cluster.dir().join(name), format!("subscriber\n{lines}")).unwrap();
+    }
+    let run = |command: &str| run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();
+    let compare = |options: &str| {
+        let said: Value = serde_json::from_str(&run(&format!("shadow compare --json --outcomes {options}"))).unwrap();
+        (said["learned_outcomes"].as_u64().unwrap(), said["verdict"]["fraud"].as_u64())
+    };
+
+    run("train --edges calls.csv --flags one --outcomes early --out first.json");
+    run("shadow start --model first.json");
+    assert_eq!(
+        ["all", "later", "early", "early --held-out"].map(compare),
+        [(24, Some(48)), (0, Some(12)), (24, None), (24, None)]
+    );
+    let said = run("shadow compare --outcomes early");
+    assert!(said.contains("was trained on all of these") && !said.contains("recall"), "{said}");
+
+    // The served model's examples are left out too, and flags are examples even where the cluster has not got them.
+    run("shadow promote");
+    status_once(&cluster, are_all_in_step).await;
+    run("train --edges calls.csv --flags later --passes 1 --out second.json");
+    run("shadow start --model second.json");
+    assert_eq!(compare("all"), (36, Some(36)));
+
+    let mut released: Value = serde_json::from_slice(&fs::read(cluster.dir().join("second.json")).unwrap()).unwrap();
+    released.as_object_mut().unwrap().remove("examples").unwrap();
+    fs::write(cluster.dir().join("released.json"), released.to_string()).unwrap();
+    run("shadow stop");
+    status_once(&cluster, are_all_in_step).await;
+    run("shadow start --model released.json");
+    assert_eq!(["all", "all --held-out"].map(compare), [(0, None), (24, Some(48))]);
+    assert!(run("shadow compare --outcomes all").contains("give --held-out"));
+}

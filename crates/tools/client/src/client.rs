@@ -262,7 +262,7 @@ impl Client {
 
     /// How the shadow's results differ from the served ones, among at most so many subscribers.
     pub async fn compare_shadow(&self, subscribers: Option<u64>) -> Result<Comparison, Error> {
-        self.compare_shadow_by(&ComparisonWanted { subscribers, outcomes: None }).await
+        self.compare_shadow_by(&ComparisonWanted { subscribers, ..ComparisonWanted::default() }).await
     }
 
     /// The same, and with outcomes, which of the two scores is better.

@@ -118,6 +118,15 @@ impl Evidence {
         [count(&|_| true), count(&|it| self.network.is_flagged(it)), count(&|it| self.network.is_cleared(it))]
     }
 
+    /// Its flagged subscribers.
+    pub fn flagged_ids(&self) -> Vec<VertexId> {
+        self.ids_of(|subscriber| self.network.is_flagged(subscriber))
+    }
+
+    fn ids_of(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<VertexId> {
+        self.network.ids().iter().enumerate().filter(|&(it, _)| is_wanted(it)).map(|(_, &id)| id).collect()
+    }
+
     /// Whether it is a [sample](Evidence::sample). Its weighted counts then give shares, and no network's totals.
     pub fn is_sample(&self) -> bool {
         self.weights.is_some()

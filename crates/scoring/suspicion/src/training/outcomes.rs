@@ -37,6 +37,11 @@ impl Labelled {
         self.is_fraud.iter().filter(|&&is_fraud| is_fraud).count()
     }
 
+    /// Who they are.
+    pub fn fraud_ids(&self) -> Vec<VertexId> {
+        self.evidence.ids_of(|subscriber| self.is_fraud[subscriber])
+    }
+
     /// How well a model does here. That says nothing of a model that was trained here.
     pub fn quality(&self, model: &Model) -> Quality {
         self.quality_of(&self.scores(model))

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Detection, Side, Verdict};
+use tidewater_inquiry::IsExample;
 use tidewater_model::VertexId;
 use tidewater_programs::Schema;
 use tidewater_protocol::results::VertexResult;
@@ -24,6 +25,9 @@ pub struct Judge {
     scores: [Place; 2],
     flagged: Option<Place>,
     fraud: BTreeMap<VertexId, [u64; 2]>,
+    /// What the models have learned from, and how many outcomes have been left out for that.
+    examples: Vec<IsExample>,
+    learned: u64,
     /// How many have each score.
     honest: [BTreeMap<u64, u64>; 2],
 }
@@ -45,6 +49,8 @@ impl Judge {
             scores: [old, new],
             flagged: find(served, "flagged", |_| true),
             fraud: BTreeMap::new(),
+            examples: Vec::new(),
+            learned: 0,
             honest: Default::default(),
         })
     }
@@ -54,9 +60,29 @@ impl Judge {
         &mut self.rings
     }
 
+    /// The numbers of the two programs that are judged.
+    pub fn programs(&self) -> [usize; 2] {
+        self.scores.map(|(program, _)| program)
+    }
+
+    /// A model finds its own examples far better than any other fraud, so they count for neither side.
+    pub fn leave_out(&mut self, examples: IsExample) {
+        self.examples.push(examples);
+    }
+
+    /// How many outcomes that has left out, and how many remain.
+    pub fn learned_and_remaining(&self) -> (u64, usize) {
+        (self.learned, self.fraud.len())
+    }
+
     /// Takes in one of the outcomes.
     pub fn add_fraud(&mut self, served: &VertexResult, shadow: &VertexResult) {
-        self.fraud.extend(self.scores_of([served, shadow]).map(|scores| (served.id, scores)));
+        let Some(scores) = self.scores_of([served, shadow]) else { return };
+        if self.examples.iter().any(|is_example| is_example(served.id)) {
+            self.learned += 1;
+        } else {
+            self.fraud.insert(served.id, scores);
+        }
     }
 
     /// Takes in one subscriber of the sample.

@@ -10,6 +10,7 @@ use tidewater_api::{
     BUILT_IN_MODEL, Comparison, ComparisonWanted, LOOKUP_IDS_MAX, OUTCOMES_MAX, Serving, Shadow, ShadowOrder, Trust,
 };
 use tidewater_cluster::control::Control;
+use tidewater_inquiry::Scorers;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
 use tidewater_records::Numbering;
@@ -24,6 +25,11 @@ use crate::reads::verdict::Judge;
 use crate::refusal::Refusal;
 
 const COMPARED_BY_DEFAULT: u64 = 1_000_000;
+const ALL_LEARNED: &str = "a model was trained on all of these outcomes, so finding them says nothing of how it finds \
+    other fraud. Give outcomes that it has not learned from, such as a later week's, or go by the held-out figures that \
+    `tidewater train` printed";
+const UNKNOWN_EXAMPLES: &str = "does not say which outcomes it was trained on, and it would find those far better than \
+    other fraud. Train it again with this release, or give --held-out (in the API, `held_out`) if it learned from none of these";
 /// Enough of a model's digest to tell it from any other that a team has.
 const DIGEST_DIGITS: usize = 12;
 
@@ -119,16 +125,18 @@ pub async fn promote(Extension(control): Extension<Control>) -> Result<Json<Serv
 
 /// Compare the shadow's results with the served ones
 ///
-/// Both are held at one cutoff, so writers need not stop. Given outcomes, it also says which score finds more of them.
+/// Both are held at one cutoff, so writers need not stop. Given outcomes, it also says which score finds more of
+/// those that neither model has learned from.
 #[utoipa::path(post, path = "/v1/admin/shadow/compare", tag = "Administration", request_body = ComparisonWanted,
     responses((status = OK, description = "How they differ", body = Comparison)),
 )]
 pub async fn compare(
     State(cluster): State<Arc<Cluster>>,
+    State(scorers): State<Arc<Scorers>>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Comparison>, Refusal> {
-    let ComparisonWanted { subscribers, outcomes } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let ComparisonWanted { subscribers, outcomes, held_out } = body.receive(BATCH_BODY).await?.json(&headers)?;
     let refuse = |why: &str| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why);
     if outcomes.as_ref().is_some_and(|ids| ids.len() > OUTCOMES_MAX) {
         return Err(refuse(&format!("a comparison takes at most {OUTCOMES_MAX} outcomes")));
@@ -145,6 +153,18 @@ pub async fn compare(
     let judge = outcomes.map(|ids| Judge::new(ids, &served.layout().schemas, &shadow.layout().schemas, is_changed));
     let mut judge =
         judge.map(|it| it.ok_or_else(|| refuse("outcomes judge scores, and one side has none"))).transpose()?;
+    let mut why_no_verdict = None;
+    if let Some(judge) = &mut judge {
+        let [old, new] = judge.programs();
+        for (side, spec) in [("served", &old_specs[old]), ("shadow's", &new_specs[new])] {
+            match scorers.examples(spec) {
+                Some(examples) => judge.leave_out(examples),
+                None if held_out => {}
+                None => why_no_verdict = Some(format!("the {side} model {UNKNOWN_EXAMPLES}")),
+            }
+        }
+    }
+    judge.take_if(|_| why_no_verdict.is_some());
     let mut pages = served.results();
     while differences.count() < limit
         && let Some(mut page) = pages.try_next().await?
@@ -156,7 +176,7 @@ pub async fn compare(
             judge.iter_mut().for_each(|judge| judge.add_sampled(old, &new));
         }
     }
-    let mut verdict = None;
+    let (mut verdict, mut learned_outcomes) = (None, 0);
     if let Some(mut judge) = judge {
         for ids in Vec::from_iter(judge.rings().members()).chunks(LOOKUP_IDS_MAX) {
             let (old, new) = futures::try_join!(served.lookup(ids), shadow.lookup(ids))?;
@@ -166,12 +186,16 @@ pub async fn compare(
                 .filter_map(|(old, new)| old.zip(new))
                 .for_each(|(old, new)| judge.add_fraud(&old, &new));
         }
-        let found = judge.finish(served.stamp().vertices as f64 / differences.count().max(1) as f64);
-        verdict = Some(found.ok_or_else(|| {
-            refuse(
+        let (learned, remaining) = judge.learned_and_remaining();
+        learned_outcomes = learned;
+        verdict = judge.finish(served.stamp().vertices as f64 / differences.count().max(1) as f64);
+        if learned > 0 && remaining == 0 {
+            why_no_verdict = Some(ALL_LEARNED.into());
+        } else if verdict.is_none() {
+            return Err(refuse(
                 "a verdict needs outcomes that are in the graph and not flagged, and other subscribers to compare with",
-            )
-        })?);
+            ));
+        }
     }
     let [graph, shadow_graph] = [&served, &shadow].map(|pin| (pin.stamp().vertices, pin.summary().edge_checksum));
     let unconverged = [("served", &served), ("shadow's", &shadow)].into_iter().flat_map(|(side, pin)| {
@@ -187,6 +211,8 @@ pub async fn compare(
         columns: differences.finish(),
         unconverged: unconverged.collect(),
         verdict,
+        learned_outcomes,
+        why_no_verdict,
     }))
 }
 
