@@ -147,6 +147,7 @@ The branches are here, as they stood then: [writes, time and budgets](finer-rule
 - [The time that CI takes](ci-time.md)
 - [What the fixes to backups, imports, feeds, leaps and the control log cost](cost-of-correctness.md)
 - [A feed beside other clusters and sources](feeds-beside-others.md)
+- [Judging a model only by outcomes that it has not seen](judging-a-model-by-new-outcomes.md)
 - [Making room on the witnesses' disks](making-room.md)
 - [Superstep numbers that only rise](superstep-numbers.md)
 - [Who decides the settings](who-decides-settings.md)
