@@ -44,7 +44,7 @@ pub use status::{
     ProgramInfo, Repairs, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WindowEnd, WorkerStatus,
     WrongClock, ZoneStatus,
 };
-pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
+pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles,
     InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan, StoredChunk, disturbs_a_line,

@@ -13,6 +13,21 @@ pub struct Timeline {
     /// Likewise the repairs and changes of workers that took no new epoch. Each is ready once it is over.
     #[serde(default)]
     pub amendments: Vec<EpochInfo>,
+    /// The latest times in which this gateway did not find results up to date, oldest first, but for recoveries. It
+    /// forgets them when it ends.
+    #[serde(default)]
+    pub outages: Vec<Outage>,
+}
+
+/// A time in which a gateway did not find results up to date, whether or not a coordinator acted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    /// What was wrong.
+    pub detail: String,
+    /// When the gateway noticed it, by its own clock. That can take a few seconds.
+    pub began_ms: u64,
+    /// When it was over, or gave way to other trouble.
+    pub ended_ms: Option<u64>,
 }
 
 /// One second.

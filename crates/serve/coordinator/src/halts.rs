@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewater_protocol::control::{ControlState, ReplicaState};
 use tidewater_protocol::epoch::Member;
 
+use crate::losses::{self, RESTARTED, SILENT};
 use crate::worker_pool::WorkerPool;
 
 /// Why a halted replica should have another epoch, of the `chosen` workers, if it should.
@@ -19,18 +20,18 @@ pub(crate) fn reason_to_retry(
 ) -> Option<String> {
     let (replica, detector) = (state.replica(pool.replica()), pool.detector());
     let members = replica.members();
-    if let Some(member) = members.iter().find(|member| detector.has_restarted(member)) {
-        return Some(format!("{} has restarted", member.name));
+    if let Some(reason) = losses::describe(members, RESTARTED, |member| detector.has_restarted(member)) {
+        return Some(reason);
     }
-    let is_silent = |member: &&Member| detector.is_silent(&member.name, now);
+    let is_silent = |member: &Member| detector.is_silent(&member.name, now);
     // These wait for an operator's judgement, and new workers are a sign of that.
     if replica.dispute.is_some() || replica.is_shadow() {
-        let are_replaced = members.iter().all(|member| is_silent(&member));
+        let are_replaced = members.iter().all(is_silent);
         return are_replaced.then(|| "its workers have been replaced".into());
     }
     // A silent worker may have been the cause, and can no longer say that the cause has gone.
-    if let Some(member) = members.iter().find(is_silent) {
-        return Some(format!("{} is silent", member.name));
+    if let Some(reason) = losses::describe(members, SILENT, is_silent) {
+        return Some(reason);
     }
     let has_regained = |member: &&Member| {
         detector.latest(&member.name).is_some_and(|it| it.epoch == replica.epoch_number() && it.has_regained_object)

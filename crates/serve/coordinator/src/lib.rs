@@ -17,6 +17,7 @@ mod garbage_collector;
 mod halts;
 mod leap_copier;
 mod limits;
+mod losses;
 mod meeting_scheduler;
 mod membership;
 mod outages;

@@ -12,6 +12,7 @@ use crate::limits::membership::{
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, WorkerStatus};
@@ -21,6 +22,7 @@ use tidewater_protocol::messages::{Ending, Trouble};
 use tidewater_protocol::term::Amendment;
 
 use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
+use crate::losses::{self, SILENT_EARLIER};
 use crate::outages::{can_repeat_recovery, with_leader_first};
 use crate::quarantine::Failure;
 use crate::repairing::{Plan, plan_repair};
@@ -76,6 +78,8 @@ struct Progress {
     declared_at: Duration,
     /// The size of the largest epoch, which tells how many workers may come back if more were added than were wanted.
     most_members: usize,
+    /// The members that have been silent since the epoch last had them all.
+    missed: BTreeSet<String>,
 }
 
 impl Progress {
@@ -84,6 +88,7 @@ impl Progress {
             self.recovery_time = if self.epoch == 0 { Duration::MAX } else { Duration::ZERO };
             self.epoch = replica.epoch_number();
             (self.claimed_at, self.unhindered_at) = (now, now);
+            self.missed.clear();
         }
         if !replica.has_recovered() {
             self.recovery_time = now - self.claimed_at;
@@ -380,21 +385,30 @@ impl Membership {
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
     fn fault(
-        &self,
+        &mut self,
         pool: &mut WorkerPool,
         state: &ControlState,
         is_last_in_step: bool,
         now: Duration,
     ) -> Option<String> {
         let (members, detector) = (state.replica(self.replica).members(), pool.detector());
-        let restarted =
-            members.iter().find(|member| detector.has_restarted(member)).map(|member| (member, "has restarted"));
-        let silent =
-            || members.iter().find(|member| detector.is_silent(&member.name, now)).map(|member| (member, "is silent"));
-        if let Some((Member { name, .. }, what)) = restarted.or_else(silent) {
+        let has_restarted = |member: &Member| detector.has_restarted(member);
+        let is_silent = |member: &Member| detector.is_silent(&member.name, now);
+        let absent = members.iter().find(|it| has_restarted(it)).or_else(|| members.iter().find(|it| is_silent(it)));
+        if let Some(Member { name, .. }) = absent {
+            // Workers that fell silent together come back one by one, and the last of them is not the whole story.
+            let missed = &mut self.progress.missed;
+            missed.extend(members.iter().filter(|member| is_silent(member)).map(|member| member.name.clone()));
+            let is_back =
+                |member: &Member| missed.contains(&member.name) && !is_silent(member) && !has_restarted(member);
+            let reason = match members.iter().any(is_back) && !members.iter().any(has_restarted) {
+                true => losses::describe(members, SILENT_EARLIER, |member| missed.contains(&member.name)),
+                false => losses::describe_absent(members, has_restarted, is_silent),
+            };
             pool.blame(state.replica(self.replica), name, Failure::Absence, now);
-            return Some(format!("{name} {what}"));
+            return reason;
         }
+        self.progress.missed.clear();
         let impasse = || impasse(state, self.replica).filter(|_| !is_last_in_step);
         if let Some(reason) = state.required_change(self.replica).or_else(impasse) {
             return Some(reason);

@@ -9,6 +9,7 @@ use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::memory::FULL_PERCENT;
 use tidewater_protocol::term::Amendment;
 
+use crate::losses::describe_absent;
 use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The ranks below the leader's are not used again, and every table by rank keeps room for them.
@@ -69,12 +70,12 @@ pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, slow: &[&Memb
     } else if state.next_role(epoch.replica, false).is_some_and(|role| role.settings != epoch.settings) {
         "new settings are waiting for a new epoch"
     } else {
-        let what = match pool.sickness(&lost[0]) {
-            Some(sickness) if slow.contains(&&lost[0]) => format!("is sick ({})", sickness.name()),
-            _ if detector.has_restarted(&lost[0]) => "has restarted".into(),
-            _ => "is silent".into(),
+        let reason = match pool.sickness(&lost[0]) {
+            Some(sickness) if slow.contains(&&lost[0]) => format!("{} is sick ({})", lost[0].name, sickness.name()),
+            _ => describe_absent(&epoch.members, |it| detector.has_restarted(it), |it| lost.contains(it))
+                .expect("a member is lost"),
         };
-        match Amendment::repair(epoch, vacated, &format!("{} {what}", lost[0].name)) {
+        match Amendment::repair(epoch, vacated, &reason) {
             Some(amendment) => return Plan::Repair { amendment, lost },
             None => "both copies of some results were lost, or the next leader is draining",
         }

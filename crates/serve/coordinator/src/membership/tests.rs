@@ -641,3 +641,22 @@ fn newcomers_are_not_blamed_for_missing_members_that_have_all_restarted() {
     "bc".chars().for_each(|name| scene.worker(name).checks.network = Some(FAILED));
     assert_eq!(scene.run("abc", 3), ["abc"]);
 }
+
+#[test]
+fn an_epochs_reason_tells_of_all_the_workers_that_were_lost() {
+    let reason = |scene: &Scene| scene.state.replica(0).epoch.as_ref().unwrap().reason.clone();
+    let mut scene = Scene::running(4, "abcd");
+    "abcd".chars().for_each(|name| scene.worker(name).member.incarnation += 1);
+    assert_eq!(scene.run("abcd", 5).len(), 1);
+    assert_eq!(reason(&scene), "all 4 workers have restarted");
+
+    let mut scene = Scene::running(4, "abcd");
+    assert!(scene.run("", 5).is_empty());
+    assert_eq!(scene.run("abc", 5).len(), 1);
+    assert_eq!(reason(&scene), "all 4 workers were silent");
+
+    let mut scene = Scene::running(4, "abcd");
+    assert!(scene.run("", 5).is_empty() && scene.run("abcd", 5).is_empty());
+    assert_eq!(scene.run("abc", 5).len(), 1);
+    assert_eq!(reason(&scene), "d is silent");
+}

@@ -48,6 +48,8 @@ pub(super) struct WorkerProbe {
     /// As of when they were asked. A later epoch's superstep is better evidence than this.
     completed_epoch: Option<u64>,
     did_any_answer: bool,
+    /// The epoch and the term whose workers were asked. A repair begins another term, without those that were down.
+    asked: (u64, u64),
     /// The first that is not at work, and why.
     first_down: Option<(String, String)>,
 }
@@ -59,7 +61,7 @@ impl WorkerProbe {
         let silent = answers.iter().position(Option::is_none).map(|rank| (rank, "does not answer".to_owned()));
         let idle = || answers.into_iter().enumerate().find_map(|(rank, answer)| Some((rank, answer?.err()?)));
         let first_down = silent.or_else(idle).map(|(rank, why)| (epoch.members[rank].name.clone(), why));
-        Self { completed_epoch, did_any_answer, first_down }
+        Self { completed_epoch, did_any_answer, asked: (epoch.number, epoch.term.number), first_down }
     }
 }
 
@@ -120,6 +122,7 @@ impl ProbeResults {
         };
         let (behind, reason) = (self.behind(known, now), || claimed.reason.clone());
         let epochs = self.epochs.iter().filter(|&&claimed| now < claimed + UNSTABLE_SPAN).count();
+        let worker_probe = worker_probe.filter(|probe| probe.asked == (claimed.number, claimed.term.number));
         if claimed.number > completed_epoch {
             Health::Recovering { epoch: claimed.number, reason: reason() }
         } else if let Some(log) = log_that_is(Reach::Down) {
@@ -248,6 +251,14 @@ mod tests {
             after_worker_probe([None, None], &Known { completed_epoch: Some(2), ..recovering }),
             Health::Running
         );
+    }
+
+    #[test]
+    fn a_worker_that_a_repair_has_replaced_is_not_missed() {
+        let mut repaired = Epoch::clone(&epoch(1));
+        repaired.term.number += 1;
+        let known = Known { claimed: Some(repaired.into()), ..running() };
+        assert_eq!(after_worker_probe([Some(Ok(())), None], &known), Health::Running);
     }
 
     #[test]

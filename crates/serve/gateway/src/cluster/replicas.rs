@@ -58,7 +58,7 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
 
 /// The control log may know that a replica is late before this gateway's probes do, or still think so after them.
 fn why_out_of_step(health: &Health) -> String {
-    if health.is_up_to_date() { "it has yet to reach a meeting in time".into() } else { health.to_string() }
+    if health.is_up_to_date() { "it has yet to catch up with the log".into() } else { health.to_string() }
 }
 
 /// The last meeting at which this replica's present epoch had the same digest as another replica.
@@ -83,7 +83,7 @@ pub fn warning(replicas: &[ReplicaStatus]) -> Option<String> {
     }
     let reasons = others.iter().map(|it| match it.health.state {
         _ if it.shadow => format!("; replica {} is a shadow", it.replica),
-        state if state.is_up_to_date() => format!("; replica {} has yet to reach a meeting in time", it.replica),
+        state if state.is_up_to_date() => format!("; replica {} has yet to catch up with the log", it.replica),
         _ => format!("; in replica {}, {}", it.replica, it.health.detail),
     });
     Some(format!("ONLY {} OF {} REPLICAS IN STEP{}", sound.len(), replicas.len(), reasons.format("")))

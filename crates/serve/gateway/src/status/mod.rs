@@ -2,4 +2,5 @@
 
 pub mod arrivals;
 pub mod metrics;
+mod outages;
 pub mod timeline;

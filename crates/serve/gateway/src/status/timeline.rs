@@ -16,6 +16,7 @@ use tidewater_protocol::control::{EpochEvent, PastAmendment, PastEpoch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::arrivals::ArrivalMeter;
+use super::outages::Outages;
 use crate::cluster::Cluster;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -42,6 +43,7 @@ struct State {
     acknowledged: u64,
     measures_arrivals_until: Option<Instant>,
     first_told: Vec<(EpochEvent, u64)>,
+    outages: Outages,
 }
 
 struct Write {
@@ -52,7 +54,9 @@ struct Write {
 
 impl Timeline {
     pub fn new(freshness: Histogram) -> Self {
-        Self { state: Mutex::default(), freshness }
+        let mut state = State::default();
+        state.outages.note_start(unix_ms());
+        Self { state: Mutex::new(state), freshness }
     }
 
     /// Notes a write that was handed to the log at `began`. A superstep may have it before the log has answered.
@@ -75,13 +79,24 @@ impl Timeline {
         let mut state = self.state.lock();
         let samples = state.samples.iter().filter(|sample| sample.time_ms > after_ms).copied().collect();
         let (epochs, amendments) = state.describe(epochs, amendments);
-        api::Timeline { samples, epochs, amendments }
+        api::Timeline { samples, epochs, amendments, outages: state.outages.list() }
     }
 
     pub async fn follow(&self, cluster: &Cluster, frontend: &Frontend) -> Infallible {
         tokio::select! {
             never = self.follow_supersteps(&frontend.reader) => never,
             never = self.take_samples(cluster, frontend) => never,
+            never = self.note_outages(cluster) => never,
+        }
+    }
+
+    /// Apart from the samples, which wait for the log.
+    async fn note_outages(&self, cluster: &Cluster) -> Infallible {
+        loop {
+            let last_look = Instant::now();
+            tokio::time::sleep(SAMPLE_EVERY).await;
+            let health = cluster.health();
+            self.state.lock().outages.note(&health, unix_ms(), last_look.elapsed().as_millis() as u64);
         }
     }
 
