@@ -203,3 +203,15 @@ fn the_demo_shows_rings_and_leaves_nothing_behind() {
     assert_eq!(temporary.path().read_dir().unwrap().count(), 0);
     assert!(std::net::TcpStream::connect(("127.0.0.1", ports.at(0))).is_err());
 }
+
+#[test]
+fn the_demo_refuses_settings_with_tls_and_does_not_wait_for_ever() {
+    let (ports, folder) = (Ports::reserve(), TempDir::new().unwrap());
+    assert!(tidewater("certificates --out secrets").current_dir(&folder).output().unwrap().status.success());
+    let settings = "[gateway]\ncertificate = 'secrets/gateway.pem'\nkey = 'secrets/gateway.key'\n";
+    std::fs::write(folder.path().join("secure.toml"), settings).unwrap();
+    let arguments = format!("demo --subscribers 10000 --workers 1 --port {} --config secure.toml", ports.at(0));
+    let mut demo = Process::spawn(tidewater(&arguments).current_dir(&folder));
+    assert!(!wait_for("the refusal", || demo.ended()).success());
+    assert!(demo.output().contains("turn TLS on"), "{}", demo.output());
+}

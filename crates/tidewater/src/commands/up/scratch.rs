@@ -163,6 +163,12 @@ impl Scratch {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let Listing { gateways } = serde_json::from_slice(&fs::read(&listing)?)?;
+            // A client takes a certificate that it cannot verify for an outage, and would wait it out.
+            ensure!(
+                !gateways.iter().any(|url| url.starts_with("https:")),
+                "these settings turn TLS on, and this command cannot reach a cluster of its own through that. Leave the \
+                 certificate out, or start the cluster with `tidewater up`, and load it with `tidewater bench --url`"
+            );
             let client = Client::with_credentials(&gateways, &credentials)?;
             client.with_patience(START_PATIENCE).status(Wanted::LATEST).await?;
             Ok((gateways, client))
