@@ -59,7 +59,7 @@ export const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 /** The page is loaded again, so that nothing that was read stays in it. */
 export function signOut() {
-  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
   history.replaceState(null, "", "#/");
   location.reload();
 }

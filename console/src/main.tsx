@@ -2,7 +2,7 @@
 
 import { render } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { access, findNumber, isLasting, isSignedIn, read, signIn, signOut } from "./api";
+import { access, findNumber, isLasting, isSignedIn, read, Refusal, signIn, signOut } from "./api";
 import { PathPage } from "./ask/path";
 import { QueryPage } from "./ask/query";
 import { CasesPage } from "./cases/page";
@@ -110,6 +110,7 @@ function Brand() {
 function Search() {
   const field = useRef<HTMLInputElement>(null);
   const [failure, setFailure] = useFailure();
+  useEffect(() => setFailure(), [useSignal(route).hash]);
   const submit = async (event: Event) => {
     event.preventDefault();
     setFailure();
@@ -139,7 +140,14 @@ function Search() {
 }
 
 function HealthBadge({ status: { value, error }, isWell }: { status: Live<Status & Stamp>; isWell: boolean }) {
-  const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
+  const isForbidden = error instanceof Refusal && error.status === 403;
+  const text = isForbidden
+    ? "Not allowed"
+    : error
+      ? "Reconnecting"
+      : value
+        ? `Superstep ${count(value.superstep)}`
+        : "Connecting";
   return (
     <span class={`health-badge ${value && isWell ? "good" : "raised"}`} title={error?.message}>
       {text}

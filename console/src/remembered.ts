@@ -17,3 +17,14 @@ export function useRemembered<T>(key: string, initial: T): [T, (value: T) => voi
   };
   return [value, set];
 }
+
+/** Like `useState`, for a choice that outlasts a reload. Signing out forgets it. */
+export function useKeptInTab<T>(name: string, initial: T): [T, (value: T) => void] {
+  const key = `tidewater-${name}`;
+  const [value, setValue] = useState<T>(() => JSON.parse(sessionStorage.getItem(key) ?? "null") ?? initial);
+  const set = (next: T) => {
+    sessionStorage.setItem(key, JSON.stringify(next));
+    setValue(next);
+  };
+  return [value, set];
+}

@@ -131,6 +131,11 @@ export interface CaseSummary {
   opened_by: string | null;
 }
 
+export interface SavedCase {
+  opened: CaseSummary;
+  members: Id[];
+}
+
 export interface FollowedCase {
   opened: CaseSummary;
   state: "continues" | "dissolved";
@@ -150,7 +155,7 @@ export interface Alert extends Profile {
 }
 
 export type AlertEvent =
-  | { type: "alerts"; superstep: number; alerts: Alert[]; unscored?: Alert[] }
+  | { type: "alerts"; superstep: number; time: number; alerts: Alert[]; unscored?: Alert[] }
   | { type: "gap"; superstep: number; after: number }
   | { type: "progress"; superstep: number }
   | ({ type: "delayed"; superstep: number } & Health);
@@ -249,9 +254,17 @@ export interface Epoch {
   dated: boolean;
 }
 
+/** A time in which this gateway did not find results up to date. */
+export interface Outage {
+  detail: string;
+  began_ms: number;
+  ended_ms: number | null;
+}
+
 export interface Timeline {
   samples: Sample[];
   epochs: Epoch[];
   /** Repairs and changes of workers that took no new epoch. */
   amendments: Epoch[];
+  outages: Outage[];
 }

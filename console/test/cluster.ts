@@ -38,6 +38,12 @@ async function freePort(): Promise<number> {
   return free.every(Boolean) ? first : freePort();
 }
 
+function supervise(command: string[]): ChildProcess {
+  const supervisor = spawn(BINARY, command, { stdio: ["ignore", "ignore", "inherit"] });
+  process.once("exit", () => supervisor.kill());
+  return supervisor;
+}
+
 export class Cluster {
   private updatesSent = 0;
 
@@ -65,8 +71,7 @@ export class Cluster {
     writeFileSync(settings, `[gateway]\ntokens = ${JSON.stringify(file)}`);
     const options = ["--dir", join(folder, "cluster"), "--port", String(port), ...size, "--config", settings];
     if (programs) options.push("--programs", programs);
-    const supervisor = spawn(BINARY, ["up", ...options], { stdio: ["ignore", "ignore", "inherit"] });
-    process.once("exit", () => supervisor.kill());
+    const supervisor = supervise(["up", ...options]);
     await until("the gateways", () => existsSync(join(folder, "cluster/cluster.json")));
     return new Cluster(`http://127.0.0.1:${port}`, tokens, folder, supervisor);
   }
@@ -161,6 +166,15 @@ export class Cluster {
   kill(name: string, signal: NodeJS.Signals = "SIGKILL") {
     const report = JSON.parse(readFileSync(join(this.folder, "cluster/cluster.json"), "utf8"));
     process.kill(report.nodes.find((node: { name: string }) => node.name === name).pid, signal);
+  }
+
+  /** Stops every node and starts them again, with other programs if any are given. */
+  async restart(programs?: string) {
+    if (this.supervisor.kill()) await once(this.supervisor, "exit");
+    const command = this.supervisor.spawnargs.slice(1);
+    if (programs) command[command.indexOf("--programs") + 1] = programs;
+    this.supervisor = supervise(command);
+    await this.apply([]);
   }
 
   async stop() {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser, Page, Response } from "playwright-core";
+import { clock } from "../src/format";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
 import { card, mishaps, open, shows } from "./page";
@@ -37,6 +38,60 @@ describe("clusters that are harmed", { concurrency: true }, () => {
     await shows(card(page, "Alerts"), "Connecting").finally(() => frozen.kill("gateway-0", "SIGCONT"));
     await shows(card(page, "Alerts"), "Watching");
     await page.close();
+  });
+
+  test("an alert that a frozen gateway tells late has the time of its crossing, and the charts have a gap", async (context) => {
+    const cluster = await Cluster.start(["--workers", "1"]);
+    context.after(() => cluster.stop());
+    await cluster.apply(["insert,1,2,1"]);
+    const page = await open(browser, cluster.url, "", cluster.tokens.reader);
+    context.after(() => page.close());
+    await shows(card(page, "Alerts"), "Watching");
+    await until("a sample", async () => JSON.parse(await cluster.request("timeline")).samples.length > 1);
+    let crossed = 0;
+    await cluster.whileFrozen("gateway-0", async () => {
+      const position = await cluster.write(["insert,1,2,1", "flag,77,,"], 1);
+      crossed = 1000 * JSON.parse(await cluster.request(`status?min_cutoff=${position}`, {}, 1)).stream_time;
+      await until("the alert to be overdue", () => Date.now() > crossed + 8000);
+    });
+    const row = card(page, "Alerts").getByRole("row").filter({ hasText: "77" });
+    assert.equal((await row.innerText()).match(/\d\d:\d\d:\d\d/)?.[0], clock(crossed));
+
+    await page.getByRole("link", { name: "Cluster" }).click();
+    await shows(card(page, "Failures and changes"), "this gateway stood still");
+    const chart = card(page, "Cut");
+    const { width } = await until("the chart", () => chart.locator(".u-over").boundingBox());
+    const seen = new Set<string>();
+    await until("a gap in the chart", async () => {
+      for (let x = 2; x < width; x += width / 20) {
+        await chart.locator(".u-over").hover({ position: { x, y: 20 } });
+        seen.add(await chart.locator(".u-value").last().innerText());
+      }
+      return seen.has("–") && seen.has("0.0%");
+    });
+  });
+
+  test("the loss of all workers or of most coordinators has a row that says so", async (context) => {
+    const cluster = await Cluster.start(["--workers", "3"]);
+    context.after(() => cluster.stop());
+    await cluster.apply(["insert,1,2,1"]);
+    const page = await watch(context, cluster);
+    const row = (words: string) =>
+      card(page, "Failures and changes").getByRole("row").filter({ hasText: words }).first();
+    const workers = ["worker-0", "worker-1", "worker-2"];
+    for (const [nodes, words] of [
+      [["coordinator-0", "coordinator-1"], "too few coordinators answer"],
+      [workers, "can reach no worker"],
+    ] as const) {
+      await until("a green badge", () => isGreen(page));
+      nodes.forEach((name) => cluster.kill(name, "SIGSTOP"));
+      await shows(row(words), "under way").finally(() => nodes.forEach((name) => cluster.kill(name, "SIGCONT")));
+      await shows(row(words), /^for [\d.]+ m?s$/);
+    }
+    await until("a green badge", () => isGreen(page));
+    await cluster.restart();
+    await row("all 3 workers have restarted").waitFor();
+    await row("this gateway has started").waitFor();
   });
 
   describe("two replicas and a spare", { concurrency: false }, () => {
@@ -86,7 +141,7 @@ describe("clusters that are harmed", { concurrency: true }, () => {
       cluster.kill("worker-2");
       await shows(history, "worker-2");
       await until("a green badge", () => isGreen(page));
-      const rows = () => history.locator("tbody tr").allInnerTexts();
+      const rows = () => history.locator("tbody tr:not(.outage)").allInnerTexts();
       const before = await until("every time to be known", async () => {
         const texts = await rows();
         return texts.some((text) => /^by |under way/.test(text)) ? null : texts;

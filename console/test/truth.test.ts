@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { dayAndMinute, days } from "../src/format";
+import { dayAndMinute, days, moment } from "../src/format";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
-import { card, exported, mishaps, open, press, search, shows } from "./page";
+import { card, exported, mishaps, open, press, reportOf, search, shows } from "./page";
 import { clique, mobiles, national } from "./rings";
 
 const DAY = 86_400;
@@ -91,6 +91,76 @@ test("two victims of a busy caller are linked, and a mistyped end is named and s
   assert.equal(await card(page, "Path").getByRole("link").count(), 0);
 });
 
+test("a quiet route does not hide a shorter one through a busy caller, nor does a search that is too large", async () => {
+  const [caller, ...victims] = mobiles(170_000, 1101);
+  const route = [victims[0], ...mobiles(180_000, 3), victims[1]];
+  await cluster.call([
+    ...victims.map((it) => call(caller, it)),
+    ...route.slice(1).map((it, at) => call(route[at], it)),
+  ]);
+  const page = await visit(`#/path/id:${victims[0]}/id:${victims[1]}`);
+  await shows(card(page, "Path"), /^Linked in/);
+  assert.equal(await card(page, "Path").getByRole("heading").innerText(), "Linked in 2 hops");
+
+  await page.route("**/v1/query?*", (request) =>
+    request
+      .request()
+      .postData()!
+      .includes(String(2 ** 32))
+      ? request.fulfill({ status: 422, json: { detail: "too large" } })
+      : request.continue(),
+  );
+  await press(page, "Find the path");
+  await shows(card(page, "Path"), "Linked in 4 hops or fewer");
+  await shows(card(page, "Path"), "A shorter path may pass through");
+});
+
+test("a call without a duration has no length, and the report on its caller is not of a ring", async () => {
+  const [caller, callee] = mobiles(190_000, 2);
+  await cluster.call([`${caller},${callee},${THEN},,voice,,7`]);
+  const page = await visit(`#/subscriber/${caller}`);
+  await tab(page, "Calls");
+  await shows(card(page, "Contacts"), "1 record");
+  assert.equal(await card(page, "Contacts").locator("tbody td").last().innerText(), "–");
+
+  const heading = await card(page, "Case").getByRole("heading").innerText();
+  const report = await reportOf(page);
+  assert.match(heading, /^Community /);
+  assert.equal(await report.locator("h1").innerText(), heading);
+  assert.match(await report.title(), /^Community /);
+});
+
+test("alerts outlast a look at a rule, are dated by stream time, and keep their threshold through a reload", async () => {
+  const [first, meanwhile, callee] = mobiles(200_000, 3);
+  await cluster.call([call(first, callee)]);
+  const page = await visit("#/");
+  const alerts = card(page, "Alerts");
+  await page.getByLabel("Threshold").fill("1000");
+  await page.keyboard.press("Tab");
+  await shows(alerts, "No score has crossed 1000");
+  await cluster.apply([`flag,${first},,`]);
+  await shows(alerts, national(first));
+  assert.ok((await alerts.innerText()).includes(`calls to ${moment(1000 * THEN)}`));
+
+  await page.getByLabel("Alert when").selectOption("rule matches");
+  await shows(alerts, "A rule is a condition");
+  await cluster.apply([`flag,${meanwhile},,`]);
+  await page.getByLabel("Alert when").selectOption("score crosses");
+  await shows(alerts, "→ 1000");
+  await shows(alerts, national(meanwhile));
+  assert.deepEqual(await alerts.getByRole("link").allInnerTexts(), [meanwhile, first].map(national));
+  await page.reload();
+  await shows(alerts, /No score has crossed 1000 since \d/);
+});
+
+test("a search's error does not follow the analyst to another page", async () => {
+  const page = await visit("#/");
+  await search(page, "0740x");
+  await shows(page.getByRole("search"), "Not found");
+  await link(page, "Cases").click();
+  await page.getByRole("search").locator(".notice").waitFor({ state: "detached" });
+});
+
 test("a flag that a colleague has forestalled is not called saved", async () => {
   const [id] = mobiles(140_000, 1);
   const page = await visit(`#/subscriber/${id}`);
@@ -155,16 +225,23 @@ test("an outage's error ends with it, and a bad threshold does not stay in its f
   }
 });
 
-test("a repair and the worker's return each get a row", async () => {
+test("a repair and the worker's return each get a row, and nothing says that the repair is still to come", async () => {
   const page = await visit("#/cluster");
   await until("every worker to be protected", async () => {
     await cluster.apply(["unflag,id:1,,"]);
     return /^tidewater_protected_workers 3/m.test(await cluster.request("../metrics"));
   });
   const history = card(page, "Failures and changes");
-  const latest = async () => (await history.locator("tbody tr").allInnerTexts())[0] ?? "";
+  const latest = async () => (await history.locator("tbody tr:not(.outage)").allInnerTexts())[0] ?? "";
   await cluster.whileFrozen("worker-1", async () => {
     await until("the loss", async () => /worker-1.*\t2\t[\d.]+ m?s$/.test(await latest()));
+    // A probe that was sent before the repair gives up on the frozen worker only some seconds after it.
+    const samples = async (after: number) => JSON.parse(await cluster.request(`timeline?after_ms=${after}`)).samples;
+    const repaired = Date.now();
+    await until("the gateway's next probes", async () => {
+      assert.doesNotMatch(await cluster.request("status"), /has not been replaced/);
+      return (await samples(repaired)).length > 4;
+    });
   });
   await until("the return", async () => /\t3\t[\d.]+ m?s$/.test(await latest()));
 });

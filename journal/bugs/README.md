@@ -75,6 +75,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed passed over calls that compaction had removed](compaction-removes-calls-unnoticed.md)
 - [`shadow compare --outcomes` called a worse model better](compare-calls-a-worse-model-better.md)
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
+- [Nine false statements of the console](console-says-what-is-false.md)
 - [Seventeen ways in which the console misled](console-says-what-is-not-so.md)
 - [A control log whose first file was cut short stopped every node](control-file-cut-short-stops-the-cluster.md)
 - [A coordinator without its store said that it was ready](coordinator-is-ready-without-the-store.md)

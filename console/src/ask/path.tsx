@@ -22,24 +22,25 @@ interface Path {
   calls: Map<string, number>;
   /** The ends that the graph lacks. */
   unknown: Id[];
-  /** Whether numbers with over `CONTACTS_MAX` contacts were left out of the search. */
-  avoidsBusy: boolean;
+  /** Whether it passes through a number with over `CONTACTS_MAX` contacts, since no other path is as short. */
+  needsBusy: boolean;
+  /** False if the search through such numbers was too large, so that a shorter path may have been missed. */
+  isShortest: boolean;
 }
 
 function findPath(from: Id, to: Id): Promise<Path> {
   return withPin(async (pin) => {
-    const walk = (contacts: number) =>
-      query(
-        `SELECT * FROM path(${from}, ${to}, max_hops => ${HOPS_MAX}, max_degree => ${contacts}) ORDER BY hops`,
-        pin,
-      );
-    // A call centre links everyone, so a path through a busy number is the last resort, and may be too large to find.
-    const quiet = await walk(CONTACTS_MAX);
-    const orQuiet = (error: unknown) =>
-      error instanceof Refusal && error.status === 422 ? quiet : Promise.reject(error);
-    const found = quiet.rows.length > 0 ? quiet : await walk(2 ** 32).catch(orQuiet);
+    const walk = (hops: number, contacts: number) =>
+      query(`SELECT * FROM path(${from}, ${to}, max_hops => ${hops}, max_degree => ${contacts}) ORDER BY hops`, pin);
+    // A call centre links everyone, so a path through a busy number is shown only if it is shorter than any other.
+    const quiet = await walk(HOPS_MAX, CONTACTS_MAX);
+    const hopsToBeat = quiet.rows.length > 0 ? quiet.rows.length - 1 : HOPS_MAX + 1;
+    const unlessTooLarge = (error: unknown) =>
+      error instanceof Refusal && error.status === 422 ? null : Promise.reject(error);
+    const busy = hopsToBeat > 2 ? await walk(hopsToBeat - 1, 2 ** 32).catch(unlessTooLarge) : undefined;
+    const found = busy?.rows.length ? busy : quiet;
     const { superstep, columns, rows } = found;
-    const avoidsBusy = found === quiet;
+    const search = { needsBusy: found !== quiet, isShortest: busy !== null };
     const stops = rows.map((row) => {
       const { id, score, flagged, cleared } = Object.fromEntries(columns.map((name, at) => [name, row[at]]));
       return { id: id as Id, score: Number(score), flagged: flagged === true, cleared: cleared === true };
@@ -49,7 +50,7 @@ function findPath(from: Id, to: Id): Promise<Path> {
       return {
         superstep,
         stops,
-        avoidsBusy,
+        ...search,
         calls: new Map(),
         unknown: [from, to].filter((id) => !known.includes(id)),
       };
@@ -57,7 +58,7 @@ function findPath(from: Id, to: Id): Promise<Path> {
     const ids = stops.map(({ id }) => id).join();
     const edges = await query(`SELECT src, dst, weight FROM edges WHERE src IN (${ids}) AND dst IN (${ids})`, pin);
     const calls = new Map(edges.rows.map(([src, dst, weight]) => [`${src} ${dst}`, Number(weight)]));
-    return { superstep, stops, avoidsBusy, calls, unknown: [] };
+    return { superstep, stops, ...search, calls, unknown: [] };
   });
 }
 
@@ -104,7 +105,11 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
       </form>
       <Card
         name="Path"
-        title={path?.stops.length ? `Linked in ${counted(path.stops.length - 1, "hop")}` : "Path"}
+        title={
+          path?.stops.length
+            ? `Linked in ${counted(path.stops.length - 1, "hop")}${path.isShortest ? "" : " or fewer"}`
+            : "Path"
+        }
         aside={path && `as of superstep ${count(path.superstep)}`}
       >
         {to && !trouble ? (
@@ -119,7 +124,7 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
             <Empty>
               {path.unknown.length > 0
                 ? `The graph has no calls of ${path.unknown.map(write).join(" or ")}.`
-                : path.avoidsBusy
+                : !path.isShortest
                   ? `No link within ${HOPS_MAX} hops was found, but there may be one through a busy number.`
                   : `These numbers are not linked within ${HOPS_MAX} hops.`}
             </Empty>
@@ -129,14 +134,17 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
           <span class="key high">score {SCORE_HIGH}+</span>
           <span class="key raised">{SCORE_RAISED}+</span>
           <span class="key low">lower</span>
-          <span class="faint">
-            {!!path?.stops.length &&
-              `Other paths may be as short. ${path.avoidsBusy ? "This avoids any" : "Each passes through a"} number with over ${count(CONTACTS_MAX)} contacts.`}
-          </span>
+          <span class="faint">{!!path?.stops.length && otherPaths(path)}</span>
         </footer>
       </Card>
     </main>
   );
+}
+
+function otherPaths({ needsBusy, isShortest }: Path): string {
+  const busy = `number with over ${count(CONTACTS_MAX)} contacts`;
+  if (!isShortest) return `A shorter path may pass through a ${busy}. The search for one was too large.`;
+  return `Other paths may be as short. ${needsBusy ? "Each passes through a" : "This avoids any"} ${busy}.`;
 }
 
 function Chain({ stops, calls }: Path) {

@@ -5,7 +5,7 @@ import { count, counted, dayAndMinute } from "../format";
 import { useOnce } from "../live";
 import { Card, Empty, Pending, Score, Subscriber, Written } from "../parts";
 import { linkTo, linkToCase } from "../route";
-import type { CaseSummary, FollowedCase, Id, Profile } from "../shapes";
+import type { CaseSummary, FollowedCase, Id, Profile, SavedCase } from "../shapes";
 import { useTitle } from "../title";
 
 export function CasesPage({ id }: { id?: string }) {
@@ -55,9 +55,12 @@ function CaseView({ id }: { id: string }) {
   const once = useOnce(id, () => follow(id));
   if (!once.value)
     return (
-      <Card name="Saved case" title={`Case ${id}`}>
-        <Pending once={once} />
-      </Card>
+      <div class="column">
+        <Card name="Saved case" title={`Case ${id}`}>
+          <Pending once={once} />
+        </Card>
+        {once.error && <AsSaved id={id} />}
+      </div>
     );
   const { opened, state, label, kept, joined, left, truncated, profiles, superstep } = once.value;
   const doesContinue = state === "continues";
@@ -72,19 +75,7 @@ function CaseView({ id }: { id: string }) {
   return (
     <div class="column">
       <Card name="Saved case" title={`Case ${id}`} aside={aside}>
-        <div class="summary">
-          {opened.note && <p class="note">{opened.note}</p>}
-          <p class="faint">
-            Opened{" "}
-            {opened.opened_by && (
-              <>
-                by <bdi>{opened.opened_by}</bdi>{" "}
-              </>
-            )}
-            on {dayAndMinute(opened.opened_at)}, with {counted(opened.size, "member")}. This page's address lasts, so it
-            can go in a ticket.
-          </p>
-        </div>
+        <Summary opened={opened} />
         {truncated && <p class="notice">Only the 1,024 members with the highest scores count.</p>}
         <footer>
           <span class={doesContinue ? "badge" : "badge cleared"}>{state}</span>
@@ -95,6 +86,8 @@ function CaseView({ id }: { id: string }) {
                 community <Written id={label} />
                 {!doesContinue && ", and no other has more"}.
               </>
+            ) : left.some((member) => profiles.has(member)) ? (
+              "None of its members is in a ring now."
             ) : (
               "None of its members is in the graph any more."
             )}
@@ -112,6 +105,48 @@ function CaseView({ id }: { id: string }) {
         <People name="Left" ids={left} profiles={profiles} />
       </div>
     </div>
+  );
+}
+
+function Summary({ opened }: { opened: CaseSummary }) {
+  return (
+    <div class="summary">
+      {opened.note && <p class="note">{opened.note}</p>}
+      <p class="faint">
+        Opened{" "}
+        {opened.opened_by && (
+          <>
+            by <bdi>{opened.opened_by}</bdi>{" "}
+          </>
+        )}
+        on {dayAndMinute(opened.opened_at)}, with {counted(opened.size, "member")}. This page's address lasts, so it can
+        go in a ticket.
+      </p>
+    </div>
+  );
+}
+
+/** What the file says, for a case that cannot be followed, as when its program no longer runs. */
+function AsSaved({ id }: { id: string }) {
+  const saved = useOnce(id, () => get<SavedCase>(`cases/${id}/members`)).value;
+  if (!saved) return null;
+  return (
+    <Card name="Members when it was opened" aside={count(saved.members.length)}>
+      <Summary opened={saved.opened} />
+      <div class="scroll">
+        <table>
+          <tbody>
+            {saved.members.map((member) => (
+              <tr key={member}>
+                <td>
+                  <Subscriber id={member} />
+                </td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      </div>
+    </Card>
   );
 }
 

@@ -24,6 +24,16 @@ interface Props {
   isLogarithmic?: boolean;
 }
 
+/** One without a sample breaks every line, since nothing is known of the time up to the next. */
+interface Point {
+  time: number;
+  sample?: Sample;
+  before?: Sample;
+}
+
+/** A gateway takes a sample every second, for as long as it runs. */
+const BREAK_MS_MAX = 3000;
+
 const LINEAR: uPlot.Scale = { range: (_, __, highest) => [0, 1.1 * (highest || 1)] };
 /** Strictly it is arcsinh, which has room for zero. */
 const LOGARITHMIC: uPlot.Scale = { distr: 4, range: (_, __, highest) => [0, Math.max(10, 1.5 * highest)] };
@@ -111,8 +121,13 @@ export function Chart(props: Props) {
   useEffect(() => {
     const { samples, epochs, amendments } = timeline;
     marks.current = [...epochs, ...amendments].filter(({ dated }) => dated).map(({ claimed_ms }) => claimed_ms);
-    const values = lines.map((line) => samples.map((sample, at) => line.of(sample, samples[at - 1])));
-    plot.current?.setData([samples.map(({ time_ms }) => time_ms), ...values]);
+    const points = samples.flatMap((sample, at): Point[] => {
+      const before = samples[at - 1];
+      if (!before || sample.time_ms - before.time_ms <= BREAK_MS_MAX) return [{ time: sample.time_ms, sample, before }];
+      return [{ time: before.time_ms + 1 }, { time: sample.time_ms, sample }];
+    });
+    const values = lines.map((line) => points.map(({ sample, before }) => (sample ? line.of(sample, before) : null)));
+    plot.current?.setData([points.map(({ time }) => time), ...values]);
   }, [timeline]);
   return (
     <Card name={name} aside={note}>

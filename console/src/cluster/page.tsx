@@ -2,11 +2,12 @@
 
 import { useEffect, useRef } from "preact/hooks";
 import { get } from "../api";
-import { compact, duration, moment, percent } from "../format";
+import { compact, duration, percent } from "../format";
 import { type Live, useLive } from "../live";
-import { Card, Trouble } from "../parts";
+import { Trouble } from "../parts";
 import type { Sample, Status, Timeline } from "../shapes";
 import { useTitle } from "../title";
+import { Changes } from "./changes";
 import { Chart, type Line } from "./chart";
 import { hashCut, Headlines } from "./headlines";
 import { Replicas } from "./replicas";
@@ -107,52 +108,5 @@ export function Cluster({ status }: { status: Live<Status> }) {
         </div>
       )}
     </main>
-  );
-}
-
-function Changes({ timeline, hasReplicas }: { timeline: Timeline; hasReplicas: boolean }) {
-  // An undated time may be much too late, so the order is that of the epochs.
-  const changes = [...timeline.epochs, ...timeline.amendments].sort((one, other) => one.epoch - other.epoch).reverse();
-  return (
-    <Card name="Failures and changes" aside="each is marked in red on the charts">
-      <div class="scroll">
-        <table>
-          <thead>
-            <tr>
-              <th>When</th>
-              <th class="number">Epoch</th>
-              {hasReplicas && <th class="number">Replica</th>}
-              <th class="wide">Why</th>
-              <th class="number">Workers</th>
-              <th class="number">Ready after</th>
-            </tr>
-          </thead>
-          <tbody>
-            {changes.map(({ epoch, replica, reason, worker_count, claimed_ms, ready_ms, dated }, at) => (
-              <tr>
-                <td class="faint">{dated ? moment(claimed_ms) : `by ${moment(claimed_ms)}`}</td>
-                <td class="number">{epoch}</td>
-                {hasReplicas && <td class="number">{replica}</td>}
-                <td class="wide">{reason}</td>
-                <td class="number">{worker_count}</td>
-                <td class="number">
-                  {ready_ms !== null ? (
-                    dated ? (
-                      duration(Math.max(0, ready_ms - claimed_ms))
-                    ) : (
-                      "–"
-                    )
-                  ) : changes.slice(0, at).some((later) => later.replica === replica) ? (
-                    <span class="faint">superseded</span>
-                  ) : (
-                    <b class="toned raised">under way…</b>
-                  )}
-                </td>
-              </tr>
-            ))}
-          </tbody>
-        </table>
-      </div>
-    </Card>
   );
 }

@@ -92,6 +92,16 @@ function LinkValue({ value }: { value: string }) {
   );
 }
 
+/** A record without a duration is kept with 0, so an answered call of 0 seconds has no known length. */
+function Length({ seconds }: { seconds: number }) {
+  if (seconds > 0) return <>{minutesAndSeconds(seconds)}</>;
+  return (
+    <span class="faint" title="Its record had no duration, or one of less than a second">
+      –
+    </span>
+  );
+}
+
 export function RecentCalls({ id }: { id: Id }) {
   const sql = `SELECT time, dst, kind, duration, answered FROM calls WHERE src = ${id} ORDER BY time DESC`;
   const once = useOnce(id, async () => {
@@ -129,7 +139,7 @@ export function RecentCalls({ id }: { id: Id }) {
                     <Subscriber id={dst as Id} />
                   </td>
                   <td class="number">
-                    {kind === "sms" ? "text" : answered ? minutesAndSeconds(Number(duration)) : "unanswered"}
+                    {kind === "sms" ? "text" : answered ? <Length seconds={Number(duration)} /> : "unanswered"}
                   </td>
                 </tr>
               ))}

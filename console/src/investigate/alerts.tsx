@@ -2,46 +2,75 @@
 
 import { useEffect, useRef, useState } from "preact/hooks";
 import { alerts, Refusal } from "../api";
-import { clock, count, counted } from "../format";
+import { count, counted, moment } from "../format";
 import { pause } from "../live";
 import { Card, Subscriber, toneOf } from "../parts";
+import { useKeptInTab } from "../remembered";
 import { linkToQuery } from "../route";
 import type { Alert, AlertEvent, Interest } from "../shapes";
 
 const KEPT = 500;
+const FEEDS_KEPT = 8;
 const RETRY_MS = 1000;
+/** An alert that arrives within this of its stream time needs no second time. */
+const PROMPT_MS = 5000;
 
-type Entry = { key: string; time: number } & ({ alert: Alert } | { after: number; through: number });
+/** `arrived` is by this browser's clock, and `time` is the stream time of the crossing's superstep. */
+type Entry = { key: string; arrived: number } & ({ alert: Alert; time: number } | { after: number; through: number });
 
-function entriesOf(event: AlertEvent & { place: string }): Entry[] {
-  const [key, time] = [event.place, Date.now()];
-  if (event.type === "gap") return [{ key, time, after: event.after, through: event.superstep }];
-  if (event.type !== "alerts") return [];
-  const unscored = (event.unscored ?? []).map((alert) => ({ ...alert, scored: false }));
-  return [...event.alerts, ...unscored].map((alert) => ({ key: `${key} ${alert.id}`, time, alert }));
+/** All that one feed has told. */
+interface Heard {
+  /** The latest, newest first. */
+  entries: Entry[];
+  total: number;
+  /** When it began, and where it is to go on. */
+  since?: number;
+  place?: string;
 }
 
-/** The latest entries, newest first. A broken connection is resumed where it left off. */
+/** By interest, so that an analyst who returns to one finds its alerts, and is told those in between. */
+const feeds = new Map<string, Heard>();
+
+function entriesOf(event: AlertEvent & { place: string }): Entry[] {
+  const [key, arrived] = [event.place, Date.now()];
+  if (event.type === "gap") return [{ key, arrived, after: event.after, through: event.superstep }];
+  if (event.type !== "alerts") return [];
+  const unscored = (event.unscored ?? []).map((alert) => ({ ...alert, scored: false }));
+  const time = 1000 * event.time;
+  return [...event.alerts, ...unscored].map((alert) => ({ key: `${key} ${alert.id}`, arrived, time, alert }));
+}
+
+/** A broken connection is resumed where it left off. */
 function useFeed(interest: Interest) {
-  const [list, setList] = useState({ entries: [] as Entry[], total: 0 });
+  const name = JSON.stringify(interest);
+  const [list, setList] = useState<Heard>(feeds.get(name) ?? { entries: [], total: 0 });
   const [isConnected, setConnected] = useState(false);
   const [delay, setDelay] = useState<string>();
   const [refusal, setRefusal] = useState<string>();
   useEffect(() => {
     const stop = new AbortController();
+    let heard = list;
+    const hear = (event: AlertEvent & { place: string }) => {
+      const [news, isFirst] = [entriesOf(event), heard.since === undefined];
+      heard = {
+        entries: [...news, ...heard.entries].slice(0, KEPT),
+        total: heard.total + news.length,
+        since: heard.since ?? Date.now(),
+        place: event.place,
+      };
+      feeds.delete(name);
+      feeds.set(name, heard);
+      if (feeds.size > FEEDS_KEPT) feeds.delete(feeds.keys().next().value!);
+      if (isFirst || news.length > 0) setList(heard);
+    };
     (async () => {
-      for (let after: string | null = null; !stop.signal.aborted; await pause(RETRY_MS)) {
+      for (; !stop.signal.aborted; await pause(RETRY_MS)) {
         try {
-          for await (const event of alerts(interest, after, stop.signal)) {
-            after = event.place;
+          for await (const event of alerts(interest, heard.place ?? null, stop.signal)) {
+            if (stop.signal.aborted) return;
+            hear(event);
             setConnected(true);
             setDelay(event.type === "delayed" ? event.detail : undefined);
-            const news = entriesOf(event);
-            if (news.length === 0) continue;
-            setList(({ entries, total }) => ({
-              entries: [...news, ...entries].slice(0, KEPT),
-              total: total + news.length,
-            }));
           }
         } catch (error) {
           setConnected(false);
@@ -55,9 +84,9 @@ function useFeed(interest: Interest) {
 }
 
 export function Alerts() {
-  const [threshold, setThreshold] = useState(300);
-  const [isByRule, setByRule] = useState(false);
-  const [rule, setRule] = useState("");
+  const [threshold, setThreshold] = useKeptInTab("threshold", 300);
+  const [isByRule, setByRule] = useKeptInTab("by-rule", false);
+  const [rule, setRule] = useKeptInTab("rule", "");
   const field = useRef<HTMLInputElement>(null);
   const watch = (event: Event) => {
     event.preventDefault();
@@ -73,7 +102,7 @@ export function Alerts() {
     <span class="actions">
       <select aria-label="Alert when" onChange={({ currentTarget }) => setByRule(currentTarget.selectedIndex === 1)}>
         <option>score crosses</option>
-        <option>rule matches</option>
+        <option selected={isByRule}>rule matches</option>
       </select>
       {!isByRule && (
         <input
@@ -119,16 +148,17 @@ export function Alerts() {
 /** Its interest never changes, since another one has another key. */
 function Feed({ interest }: { interest: Interest }) {
   const { list, isConnected, delay, refusal } = useFeed(interest);
+  const since = moment(list.since ?? Date.now());
   const quiet =
     "where" in interest ? (
       <>
-        Nobody has begun or ceased to match.{" "}
+        Nobody has begun or ceased to match since {since}.{" "}
         <a class="link" href={linkToQuery(`SELECT * FROM subscribers\nWHERE ${interest.where}\nLIMIT 1000`)}>
           Who matches now?
         </a>
       </>
     ) : (
-      `No score has crossed ${interest.threshold} yet.`
+      `No score has crossed ${interest.threshold} since ${since}.`
     );
   // Rows must not move under the pointer or the keyboard's focus, or a click would open another subscriber.
   const [isPointedAt, setPointedAt] = useState(false);
@@ -171,8 +201,8 @@ function Row({ entry }: { entry: Entry }) {
   if (!("alert" in entry)) {
     return (
       <tr>
-        <td colSpan={3} class="notice">
-          Gap: alerts of supersteps {count(entry.after + 1)} to {count(entry.through)} are not known.
+        <td colSpan={3} class="notice" title={`Supersteps ${count(entry.after + 1)} to ${count(entry.through)}`}>
+          Gap: some alerts from before {moment(entry.arrived)} may be missing here.
         </td>
       </tr>
     );
@@ -181,7 +211,7 @@ function Row({ entry }: { entry: Entry }) {
   const hasRisen = score > previous_score;
   return (
     <tr>
-      <td class="faint">{clock(entry.time)}</td>
+      <When {...entry} />
       <td>
         <Subscriber id={id} />
       </td>
@@ -196,5 +226,16 @@ function Row({ entry }: { entry: Entry }) {
         )}
       </td>
     </tr>
+  );
+}
+
+/** No superstep has a time of day. With calls arriving, its stream time is one, however late its alerts come. */
+function When({ time, arrived }: { time: number; arrived: number }) {
+  const isPrompt = Math.abs(arrived - time) <= PROMPT_MS;
+  return (
+    <td class="faint when" title="The stream time of the crossing, which is that of the latest call that it includes">
+      {time > 0 && <div>{isPrompt ? moment(time) : `calls to ${moment(time)}`}</div>}
+      {!isPrompt && <div>arrived {moment(arrived)}</div>}
+    </td>
   );
 }

@@ -6,7 +6,7 @@ import { evidenceOf } from "../api";
 import { download } from "../download";
 import { count, counted, signed } from "../format";
 import { useWriter, type Writer } from "../region";
-import type { Evidence, Id, Stamp } from "../shapes";
+import type { Community, Evidence, Id, Stamp } from "../shapes";
 import { MarkStory } from "./mark-note";
 
 const REPORT_STYLE = `
@@ -19,6 +19,9 @@ const REPORT_STYLE = `
 
 const utc = (seconds: number) => `${new Date(1000 * seconds).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
+/** Only a community on the ring list is called a ring, since that is an accusation. */
+export const kindOf = ({ ring }: Community) => (ring ? "Ring" : "Community");
+
 export function ExportEvidence({ member, report }: { member: Id; report(outcome: string): void }) {
   const write = useWriter();
   const [isBusy, setBusy] = useState(false);
@@ -26,7 +29,7 @@ export function ExportEvidence({ member, report }: { member: Id; report(outcome:
     setBusy(true);
     try {
       const { text, evidence } = await evidenceOf(member);
-      const name = `ring-${evidence.label}-superstep-${evidence.superstep}.${format}`;
+      const name = `${kindOf(evidence).toLowerCase()}-${evidence.label}-superstep-${evidence.superstep}.${format}`;
       download(name, format === "json" ? text : reportOf(evidence, write));
       report("");
     } catch (error) {
@@ -50,7 +53,7 @@ export function ExportEvidence({ member, report }: { member: Id; report(outcome:
 function reportOf(evidence: Evidence & Stamp, write: Writer): string {
   const body = document.createElement("body");
   render(<Report evidence={evidence} write={write} />, body);
-  const head = `<meta charset="utf-8"><title>Ring ${evidence.label}</title><style>${REPORT_STYLE}</style>`;
+  const head = `<meta charset="utf-8"><title>${kindOf(evidence)} ${evidence.label}</title><style>${REPORT_STYLE}</style>`;
   return `<!doctype html><html lang="en"><head>${head}</head>${body.outerHTML}</html>`;
 }
 
@@ -67,7 +70,9 @@ function Report({ evidence, write }: { evidence: Evidence & Stamp; write: Writer
   };
   return (
     <>
-      <h1>Ring {write(label)}</h1>
+      <h1>
+        {kindOf(evidence)} {write(label)}
+      </h1>
       <Table headings={[]} rows={Object.entries(facts)} />
       <h2>Members</h2>
       <Table

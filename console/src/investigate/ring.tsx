@@ -9,7 +9,7 @@ import { go, linkTo, linkToRing } from "../route";
 import type { Community, Id, Stamp } from "../shapes";
 import { type Case, hasMember } from "./case";
 import { Graph } from "./drawing/graph";
-import { ExportEvidence } from "./evidence";
+import { ExportEvidence, kindOf } from "./evidence";
 
 const MEMBERS_IN_LINK = 7;
 
@@ -41,7 +41,7 @@ export function RingCard({ live, selected, ...size }: Props) {
       href={linkToRing(label, [...present].slice(0, MEMBERS_IN_LINK))}
       title="Copy this link for the address of this community"
     >
-      {ring ? "Ring" : "Community"} <Written id={label} />
+      {kindOf(now)} <Written id={label} />
     </a>
   );
   const actions = (

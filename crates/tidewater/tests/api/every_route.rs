@@ -168,6 +168,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/subscribers/{id}/mark"
         | "GET /v1/cases"
         | "GET /v1/cases/{case}"
+        | "GET /v1/cases/{case}/members"
         | "GET /v1/rings/{label}/evidence"
         | "GET /v1/sources"
         | "GET /v1/imports/times"

@@ -349,7 +349,7 @@ async fn released_files_say_the_same_once_they_have_checksums_and_then_every_rea
         let said = run(&cluster, &Vec::from_iter(command.split(' '))).unwrap_err();
         assert!(said.contains("checksum does not match"), "{command}: {said}");
     }
-    for path in ["/v1/subscribers/3/history", "/v1/cases/380abecd8b95"] {
+    for path in ["/v1/subscribers/3/history", "/v1/cases/380abecd8b95", "/v1/cases/380abecd8b95/members"] {
         get(&cluster, path).await.assert_refused(422, "checksum does not match");
     }
     assert_eq!(get(&cluster, "/v1/cases").await.json()["cases"], json!([]));

@@ -74,6 +74,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(past::history))
         .routes(routes!(past::cases))
         .routes(routes!(past::case))
+        .routes(routes!(past::case_members))
         .routes(routes!(exports::export))
         .routes(routes!(query::query))
         .route_layer(from_fn(background::route));

@@ -108,6 +108,30 @@ pub async fn case(
     pins.inquire(&account, moment, answer).await
 }
 
+/// A case as it was opened.
+#[derive(Serialize, ToSchema)]
+pub struct SavedCase {
+    opened: CaseSummary,
+    /// In the order of their ids.
+    members: Vec<u64>,
+}
+
+/// A case's members when it was opened
+///
+/// It needs only the case's file, so it answers even if the case's program no longer runs.
+#[utoipa::path(get, path = "/v1/cases/{case}/members", tag = "Reads", params(("case" = String, Path)),
+    responses((status = OK, description = "The case", body = SavedCase)),
+)]
+pub async fn case_members(
+    State(past): State<Arc<Past>>,
+    Extension(account): Extension<Arc<Account>>,
+    Segment(id): Segment,
+) -> Result<Json<SavedCase>, Refusal> {
+    let id: CaseId = id.parse().map_err(Refusal::malformed)?;
+    let case = in_turn(&account, past.case(&id)).await?;
+    Ok(Json(SavedCase { opened: case.summary(), members: case.originals() }))
+}
+
 /// Which ring to make a case of.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
