@@ -3,6 +3,7 @@
 import signal
 import subprocess
 from collections.abc import Callable
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -129,7 +130,7 @@ def test_a_guarded_cluster_wants_its_authority_and_a_token(start: Callable[..., 
 
 
 def test_a_column_is_sent_as_it_stands_or_refused(cluster: Cluster) -> None:
-    client, long, when = cluster.client(), 2**53 + 1, pd.to_datetime([1_767_225_600], unit="s")
+    client, long, when = cluster.client(), 2**53 + 1, pd.to_datetime([1_767_225_600], unit="s", utc=True)
     for name, column in [
         ("src", pd.Series([long], dtype="float64").astype("category")),
         ("src", pd.Series([True])),
@@ -137,7 +138,7 @@ def test_a_column_is_sent_as_it_stands_or_refused(cluster: Cluster) -> None:
         ("src", pd.Series(["0x10"])),
         ("dst", pd.Series(when)),
         ("weight", pd.Series(when)),
-        ("time", pd.Series(when.to_period("min"))),
+        ("time", pd.Series(when.tz_localize(None).to_period("min"))),
         ("time", pd.Series([1_767_225_601], dtype="float32")),
         ("time", pd.Series(pd.to_timedelta([5], unit="s"))),
     ]:
@@ -147,6 +148,39 @@ def test_a_column_is_sent_as_it_stands_or_refused(cluster: Cluster) -> None:
     client.write_calls(frame)
     client.write_calls(frame.astype("category"))
     assert edges(client) == [(long, 7, 4, 1_767_225_600)]
+
+
+def test_a_time_without_a_zone_is_refused_in_every_form(cluster: Cluster) -> None:
+    client, naive = cluster.client(), datetime(2026, 1, 1)
+    plain = pd.DataFrame({"src": [1, 1], "dst": [2, 2], "time": [naive, naive]})
+    mixed = plain.assign(time=pd.Series([naive.replace(tzinfo=UTC), naive], dtype=object))
+    for calls in (plain, plain.astype("category"), plain.set_index("time"), pa.table(plain), mixed):
+        with pytest.raises(ValueError, match="without a zone.*tz_localize"):
+            client.write_calls(calls)
+    with pytest.raises(Refused):
+        client.write([Insert(1, 2, time=naive)])  # type: ignore[arg-type]
+    client.write_calls(plain.assign(time=plain["time"].dt.tz_localize("Etc/GMT-1")))
+    assert edges(client) == [(1, 2, 2, 1_767_222_000)]
+
+
+def test_repeats_are_told_even_if_a_later_batch_fails(cluster: Cluster) -> None:
+    client = cluster.client()
+    client.write([Insert(1, 2)] * 3, source="switch", first_seq=0)
+    with pytest.warns(RepeatsWarning, match="3 of 10001"), pytest.raises(Refused):
+        client.write([*[Insert(3, 4)] * 10_000, Insert(3, 4, weight=0)], source="switch", first_seq=0)
+
+
+def test_a_call_within_a_files_span_needs_a_choice(cluster: Cluster, tmp_path: Path) -> None:
+    client, when = cluster.client(), 1_767_225_600
+    (tmp_path / "calls.csv").write_text(f"src,dst,time\n1,2,{when}\n")
+    subprocess.run([BINARY, "import", tmp_path / "calls.csv", "--url", cluster.urls[0]], check=True)
+    calls = [Insert(3, 4, time=when + 60), Insert(1, 2, time=when)]
+    with pytest.raises(Refused, match="imported=skip") as refusal:
+        client.write(calls)
+    assert (refusal.value.status, refusal.value.row, refusal.value.in_doubt) == (409, 2, 0)
+    assert client.write(calls, imported="skip").imported == 1
+    assert client.write_calls(pa.table({"src": [5], "dst": [6], "time": [when]}), imported="count").imported == 1
+    assert edges(client) == [(1, 2, 1, when), (3, 4, 1, when + 60), (5, 6, 1, when)]
 
 
 def test_an_error_says_which_update_was_bad_and_how_many_were_saved(cluster: Cluster) -> None:

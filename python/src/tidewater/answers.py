@@ -124,7 +124,7 @@ class Status(Stamp, frozen=True):
 class Written(Struct, frozen=True):
     """Where a write is in the log, and how many of its updates were skipped because their ids had been used.
 
-    That count takes in the client's own retries, and whatever others repeated under the same source meanwhile.
+    That count takes in a batch that the client has sent again itself, because an answer was lost.
     """
 
     position: int
@@ -133,6 +133,8 @@ class Written(Struct, frozen=True):
     """How many of its calls were known to have left the window already, and so had no effect."""
     early: int = 0
     """How many were far ahead of stream time. The status has `waiting_calls` while any of those waits."""
+    imported: int = 0
+    """How many of its new calls were dated within the span of an imported file, and so skipped or counted as asked."""
 
 
 class Source(Struct, frozen=True):

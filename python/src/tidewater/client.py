@@ -41,6 +41,7 @@ if TYPE_CHECKING:
 
 BATCH_UPDATES_MAX = 10_000
 
+Imported = Literal["skip", "count"]
 Answer = TypeVar("Answer", bound=Stamp)
 # Makes the body of a request, given where its updates start, their source and the first one's number.
 Encoder = Callable[[int, str, int], bytes]
@@ -55,6 +56,8 @@ class _Acknowledgement(msgspec.Struct):
     position: int
     late: int = 0
     early: int = 0
+    repeats: int = 0
+    imported: int = 0
 
 
 class _Number(msgspec.Struct):
@@ -110,12 +113,16 @@ class Client:
         source: str | None = None,
         first_seq: int | None = None,
         reason: str | None = None,
+        imported: Imported | None = None,
     ) -> Written:
         """Makes updates durable, in order. Each 10,000 go in whole or not at all, and an error's `saved` says how many did.
 
         Every call is new data: the cluster gives it ids, which cover the client's own retries. To make a call safe to
         repeat, even from another process, give it a `source` and the `first_seq` to number it from. Updates whose ids
-        were used before are then skipped. Counting them takes up to a superstep, and any are told in a `RepeatsWarning`.
+        were used before are then skipped. The result counts them, and a `RepeatsWarning` tells of any.
+
+        A new call that is dated within the span of an imported file is `Refused` with 409, since the file may have it
+        too. `imported="skip"` leaves such calls out, and `imported="count"` counts them as other calls than the file's.
 
         The audit log keeps `reason`, one line of up to 500 bytes, with each flag, clear and unflag.
         """
@@ -126,7 +133,7 @@ class Client:
             rows = [{"source": source, "seq": seq, **_as_row(row)} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
-        return self._write(batch, "application/json", len(listed), source, first_seq, reason)
+        return self._write(batch, "application/json", len(listed), source, first_seq, {"reason": reason, "imported": imported})
 
     def write_calls(
         self,
@@ -135,9 +142,11 @@ class Client:
         fields: Sequence[str] = (),
         source: str | None = None,
         first_seq: int | None = None,
+        imported: Imported | None = None,
     ) -> Written:
-        """Like `write`, for a table with the columns src and dst, and perhaps weight and time (seconds or timestamps).
+        """Like `write`, for a table with the columns src and dst, and perhaps weight and time.
 
+        Times are Unix seconds, or timestamps that have a zone.
         Upper and lower case are the same in their names. `fields` lists those of the columns duration, kind, answered,
         imei and cell that are to be sent too, which needs a cluster with a window.
         """
@@ -148,7 +157,7 @@ class Client:
         def batch(start: int, source: str, first_seq: int) -> bytes:
             return tables._as_csv(checked.slice(start, BATCH_UPDATES_MAX), source, first_seq)
 
-        return self._write(batch, "text/csv", checked.num_rows, source, first_seq)
+        return self._write(batch, "text/csv", checked.num_rows, source, first_seq, {"imported": imported})
 
     def flag(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Marks subscribers as known fraud. With `only_if`, only those in that state when the mark is applied."""
@@ -302,11 +311,11 @@ class Client:
         count: int,
         source: str | None,
         first_seq: int | None,
-        reason: str | None = None,
+        query: Query,
     ) -> Written:
         if (source is None) != (first_seq is None):
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
-        repeats_before = 0 if source is None else self._repeats(source)
+        repeats, in_spans = 0, 0
         position, late, saved, sent = self._floor.cutoff, 0, 0, 0
         early = 0
         try:
@@ -316,10 +325,12 @@ class Client:
                 else:
                     body = batch(saved, source, operator.index(first_seq) + saved)
                 sent = size
-                answer = self._acknowledged("/v1/updates", body, media_type, reason)
+                answer = self._acknowledged("/v1/updates", body, media_type, query)
                 position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
                 early += answer.early
-            repeats = 0 if source is None else min(count, self._repeats(source) - repeats_before)
+                in_spans += answer.imported
+                # Ids that the cluster has given out are repeated only by this client's own retries.
+                repeats += 0 if source is None else answer.repeats
         except TidewaterError as error:
             error._place(saved, sent, count)
             raise
@@ -327,31 +338,30 @@ class Client:
             doubt = f", and the next {sent} may have been saved" if sent else ""
             error.add_note(f"The first {saved} of {count} updates were saved{doubt}")
             raise
-        if repeats:
-            words = f"{repeats} of {count} updates were skipped, since their ids in {source} had been used before"
-            warnings.warn(words, RepeatsWarning, stacklevel=3)
+        finally:
+            # Also after a failure, whose `saved` includes these. Python shows the same words only once, so they name the ids.
+            if repeats and first_seq is not None:
+                ids = f"{source} ({first_seq} to {first_seq + saved - 1})"
+                words = f"{repeats} of {count} updates were skipped, since their ids in {ids} had been used before"
+                warnings.warn(words, RepeatsWarning, stacklevel=3)
         if late:
             words = f"{late} of {count} updates had no effect, since they are calls that have already left the window"
             warnings.warn(words, LateWarning, stacklevel=3)
         if early:
             words = f"{early} of {count} updates are calls far ahead of stream time, and may wait before they count"
             warnings.warn(words, EarlyWarning, stacklevel=3)
-        return Written(position, repeats, late, early)
+        return Written(position, repeats, late, early, imported=in_spans)
 
     def _reserve(self, count: int) -> tuple[str, int]:
         response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))
         ids = msgspec.json.decode(response.data, type=_Reserved)
         return ids.source, ids.first_seq
 
-    def _repeats(self, source: str) -> int:
-        first = next(self.sources(source), None)
-        return first.repeats if first and first.source == source else 0
-
     def _log(self, path: str, body: bytes) -> int:
-        return self._acknowledged(path, body, "application/json", None).position
+        return self._acknowledged(path, body, "application/json", {}).position
 
-    def _acknowledged(self, path: str, body: bytes, media_type: str, reason: str | None) -> _Acknowledgement:
-        response = self._gateways.request(path, {"reason": reason}, body, media_type)
+    def _acknowledged(self, path: str, body: bytes, media_type: str, query: Query) -> _Acknowledgement:
+        response = self._gateways.request(path, query, body, media_type)
         answer = msgspec.json.decode(response.data, type=_Acknowledgement)
         self.include(answer.position)
         return answer

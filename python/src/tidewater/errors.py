@@ -48,7 +48,7 @@ class Refused(TidewaterError):
         super()._place(saved, sent, count)
         # The gateway's words are about the one batch that it saw.
         if self._progress:
-            self.detail = self.detail.removesuffix(". Nothing of this batch was applied")
+            self.detail = re.sub(r"\. Nothing of (this batch|it) was applied$", "", self.detail)
         if self.row is not None:
             self.row += saved
             self.detail = re.sub(r"^row \d+", f"row {self.row}", self.detail)

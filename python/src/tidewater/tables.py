@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Sequence
+from datetime import datetime
 
 import msgspec
 import msgspec.inspect
@@ -14,6 +15,10 @@ _IDS = {"id", "community", "label", "src", "dst", "contacts", "lowest_open", "hi
 _FIELDS = ("duration", "kind", "answered", "imei", "cell")
 # The longest duration that a cluster keeps, which is over 18 hours.
 _SECONDS_MAX = 65_535
+_NO_ZONE = (
+    "the column `time` has times without a zone, which could be hours off; say which it is, as with "
+    '`frame["time"].dt.tz_localize("Europe/London")` or `pyarrow.compute.assume_timezone(column, "UTC")`'
+)
 
 
 def to_arrow(rows: Sequence[msgspec.Struct | int | str]) -> pa.Table:
@@ -109,6 +114,7 @@ def _ensure_seconds(durations: pa.ChunkedArray) -> None:
 def _from_frame(frame: pd.DataFrame) -> pa.Table:
     """A named level of the index counts as a column, as after `set_index("time")`, unless a column has its name."""
     table = pa.Table.from_pandas(frame, preserve_index=False)
+    _ensure_zones(frame)
     columns, names = table.columns, table.column_names
     for level, label in enumerate(frame.index.names):
         name = str(label).strip().lower()
@@ -122,6 +128,16 @@ def _from_frame(frame: pd.DataFrame) -> pa.Table:
     ):
         raise ValueError("the index holds times, but is not called `time`; rename it, or drop it to date the calls now")
     return table
+
+
+def _ensure_zones(frame: pd.DataFrame) -> None:
+    """Among objects, Arrow goes by the first time's zone, and takes a later one that has none for UTC."""
+    columns = [column for _, column in frame.items()]
+    levels = map(frame.index.get_level_values, range(frame.index.nlevels))
+    for values in (it for it in [*columns, *levels] if str(it.name).strip().lower() == "time"):
+        found = values.dtype.categories if isinstance(values.dtype, pd.CategoricalDtype) else values
+        if found.dtype == object and any(isinstance(it, datetime) and it is not pd.NaT and not it.tzinfo for it in found):
+            raise ValueError(_NO_ZONE)
 
 
 def _column(table: pa.Table, name: str) -> pa.ChunkedArray | None:
@@ -160,6 +176,8 @@ def _whole_numbers(name: str, column: pa.ChunkedArray, kind: pa.DataType) -> pa.
     if column.null_count:
         raise ValueError(f"the column `{name}` has missing values")
     if name == "time" and pa.types.is_timestamp(found):
+        if found.tz is None:
+            raise ValueError(_NO_ZONE)
         return column.cast(pa.timestamp("s", found.tz), safe=False).cast(pa.int64()).cast(kind)
     if pa.types.is_string(found) or pa.types.is_large_string(found):
         # A leading zero marks a national number, which is not its subscriber's id.

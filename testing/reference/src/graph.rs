@@ -126,12 +126,27 @@ impl Graph {
         self.ids.indexes.insert(source.clone(), index);
     }
 
-    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out, or an import has outdated it.
+    /// Takes over the sources of the files that were imported there, the spans that they hold, and the streamed times.
+    pub fn note_spans<'a>(
+        &mut self,
+        files: impl Iterator<Item = &'a Source>,
+        held: impl Iterator<Item = (&'a Source, [Time; 2])>,
+        streamed: &[[Time; 2]],
+    ) {
+        let spans = &mut self.ids.spans;
+        spans.files.extend(files.cloned());
+        spans.held.extend(held.map(|(source, span)| (source.clone(), span)));
+        streamed.iter().for_each(|span| spans.stream(*span));
+    }
+
+    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out, or an import has outdated it,
+    /// or it meets a span.
     pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
         let Attributed { record, token, yields_to_feeds, dating } = attributed;
         if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
             || (*yields_to_feeds && self.ids.meets_a_feed(record))
             || self.ids.is_outdated(record)
+            || self.ids.meets_a_span(record)
         {
             self.position += 1;
         } else {
@@ -154,7 +169,9 @@ impl Graph {
             Record::Batch(batch) => {
                 for (position, update) in batch.updates.iter().enumerate() {
                     let fields = batch.fields.get(position);
-                    if self.ids.is_new(&batch.sources[usize::from(update.source)], update.seq)
+                    let source = &batch.sources[usize::from(update.source)];
+                    if self.ids.is_new(source, update.seq)
+                        && self.ids.supply(source, update, batch.imported)
                         && self.admit(update.change, fields, dating)
                     {
                         match update.change {
@@ -164,6 +181,7 @@ impl Graph {
                         }
                     }
                 }
+                batch.closings.iter().for_each(|closing| self.ids.apply(self.position, closing));
             }
             Record::Bulk(chunk) => {
                 assert_eq!(chunk.rows, chunk_rows.edges.len() as u64, "a chunk must be given its edges");
@@ -173,6 +191,11 @@ impl Graph {
                         self.insert(edge, fields);
                         new_rows += 1;
                     }
+                }
+                if let Some((_, times)) =
+                    chunk.imported.filter(|_| new_rows > 0 && self.ids.spans.is_stream(&chunk.source))
+                {
+                    self.ids.spans.stream(times);
                 }
                 if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some()) {
                     leaps.count_chunk(self.window.stream_time, new_rows, &chunk.slices);

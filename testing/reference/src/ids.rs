@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::hash::Map;
-use tidewater_model::{FileIndex, Position, Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{FileIndex, Imported, KnownFile, Position, Record, Source, SourceChange, Update, reserved_ids};
+
+use crate::spans::Spans;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids {
@@ -15,6 +17,7 @@ pub(crate) struct Ids {
     pub claimed_files: BTreeSet<Source>,
     /// By the source of each file that has one.
     pub indexes: BTreeMap<Source, FileIndex>,
+    pub spans: Spans,
     pub repeats: u64,
 }
 
@@ -78,6 +81,52 @@ impl Ids {
         })
     }
 
+    /// Whether this record would have a second supplied both by a file and by a stream, and may not.
+    pub(crate) fn meets_a_span(&self, record: &Record) -> bool {
+        let is_new = |source: &Source, seq| {
+            self.spans.is_stream(source) && self.sources.get(source).is_none_or(|numbers| !numbers.contains(seq))
+        };
+        match record {
+            Record::Batch(batch) if batch.imported == Some(Imported::Refuse) => {
+                batch.updates.iter().any(|&Update { source, seq, change }| {
+                    change.call_time().is_some_and(|time| self.spans.meet_a_file([time; 2]))
+                        && is_new(&batch.sources[usize::from(source)], seq)
+                })
+            }
+            Record::Bulk(chunk) => {
+                matches!(chunk.imported, Some((Imported::Refuse, times)) if self.spans.meet_a_file(times))
+                    && (chunk.seq..chunk.seq + chunk.rows).any(|seq| is_new(&chunk.source, seq))
+            }
+            Record::Source(SourceChange::FilesWithSpans { spans, .. }) => {
+                spans.iter().any(|(_, span)| self.spans.meet_streams(*span))
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes note of an update whose id is new, in a batch with this rule. Returns false if it is to be left out.
+    pub(crate) fn supply(&mut self, source: &Source, update: &Update, rule: Option<Imported>) -> bool {
+        let Some((time, rule)) = update.change.call_time().zip(rule) else { return true };
+        if self.spans.is_stream(source) {
+            if rule == Imported::Skip && self.spans.meet_a_file([time; 2]) {
+                return false;
+            }
+            self.spans.stream([time; 2]);
+        }
+        true
+    }
+
+    fn note_files(&mut self, position: Position, files: &[(Source, KnownFile)]) {
+        self.files_changed_at = position;
+        for (source, file) in files {
+            self.spans.files.insert(source.clone());
+            self.indexes.remove(source);
+            self.indexes.extend(file.index.map(|index| (source.clone(), index)));
+            self.claimed_files.remove(source);
+            self.claimed_files.extend(file.claim.is_some().then(|| source.clone()));
+        }
+    }
+
     pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
         self.sources.entry(source.clone()).or_default().pass_over(first, last);
     }
@@ -121,15 +170,20 @@ impl Ids {
                 }
             }
             SourceChange::Files { based_on, files } if *based_on >= self.files_changed_at => {
-                self.files_changed_at = position;
+                self.note_files(position, files);
                 for (source, file) in files {
-                    self.indexes.remove(source);
-                    self.indexes.extend(file.index.map(|index| (source.clone(), index)));
-                    self.claimed_files.remove(source);
-                    self.claimed_files.extend(file.claim.is_some().then(|| source.clone()));
+                    self.spans.held.remove(source);
+                    self.spans.held.extend(file.index.map(|index| (source.clone(), [index.earliest, index.latest])));
                 }
             }
-            SourceChange::Claim { .. } => {}
+            SourceChange::FilesWithSpans { based_on, files, spans } if *based_on >= self.files_changed_at => {
+                self.note_files(position, files);
+                for (source, span) in spans {
+                    let old = *self.spans.held.get(source).unwrap_or(span);
+                    self.spans.held.insert(source.clone(), [old[0].min(span[0]), old[1].max(span[1])]);
+                }
+            }
+            SourceChange::Claim { .. } | SourceChange::FilesWithSpans { .. } => {}
             SourceChange::BeginImport(_) | SourceChange::EndImport { .. } | SourceChange::Files { .. } => {}
         }
     }
@@ -137,7 +191,13 @@ impl Ids {
 
 fn takes_ids_of(record: &Record, is_meant: impl Fn(&Source) -> bool) -> bool {
     match record {
-        Record::Batch(batch) => batch.updates.iter().any(|it| is_meant(&batch.sources[usize::from(it.source)])),
+        Record::Batch(batch) => {
+            batch.updates.iter().any(|it| is_meant(&batch.sources[usize::from(it.source)]))
+                || batch.closings.iter().flat_map(SourceChange::sources).any(&is_meant)
+        }
+        Record::Source(change @ (SourceChange::Files { .. } | SourceChange::FilesWithSpans { .. })) => {
+            change.sources().into_iter().any(is_meant)
+        }
         Record::Bulk(chunk) => is_meant(&chunk.source),
         Record::Source(
             SourceChange::Close { source, .. }
@@ -184,6 +244,11 @@ impl Numbers {
 
     fn is_passed_over(&self, seq: u64) -> bool {
         self.passed_over.range(..=seq).next_back().is_some_and(|(_, &last)| seq <= last)
+    }
+
+    fn contains(&self, seq: u64) -> bool {
+        let is_used = self.words.get(&(seq / 64)).is_some_and(|word| word >> (seq % 64) & 1 == 1);
+        is_used || seq < self.closed_below || self.is_passed_over(seq)
     }
 
     fn insert(&mut self, seq: u64) -> bool {

@@ -33,6 +33,7 @@ mod paths;
 mod probe;
 mod program;
 mod snapshot;
+mod spans;
 mod suspicion;
 mod vicinity;
 

@@ -29,7 +29,7 @@ pub use inquiries::{
     SubscriberActivity, Suspects,
 };
 pub use marks::{MarkDetails, Marked};
-pub use problem::Problem;
+pub use problem::{Conflict, Problem};
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{
     Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Stamp, Stamped, Subscriber,
@@ -46,8 +46,9 @@ pub use status::{
 };
 pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
 pub use writes::{
-    Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles,
-    InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan, StoredChunk, disturbs_a_line,
+    Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans,
+    ImportTimes, ImportedFiles, ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan,
+    StoredChunk, disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

@@ -24,4 +24,17 @@ pub struct Problem {
     /// For an inquiry into a number without calls, whether it is cleared.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cleared: bool,
+    /// For a 409 over seconds of call time, who has supplied them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<Conflict>,
+}
+
+/// Who has supplied the seconds of call time that a write or a file was refused over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Conflict {
+    /// An imported file.
+    Imported,
+    /// A feed, or another writer.
+    Streamed,
 }

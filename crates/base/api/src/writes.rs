@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{KnownFile, Source};
+use tidewater_model::{Imported, KnownFile, Source};
 use utoipa::{IntoParams, ToSchema};
 
 /// Says that a write is durable.
@@ -14,7 +14,7 @@ pub struct Acknowledgement {
 }
 
 /// Says that a batch of updates is durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BatchAcknowledgement {
     /// Its place in the log. Pass it as `min_cutoff` to read results that include it.
     pub position: u64,
@@ -25,10 +25,18 @@ pub struct BatchAcknowledgement {
     /// to say, it is how many may. The status has `waiting_calls` if any do. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub early: u64,
-    /// How many of its updates have no effect, because their ids were closed or used before. They are counted only where
-    /// unused ids have been closed. Left out if none.
+    /// How many of its updates have no effect, because their ids were used or closed before. That is as it should be for a
+    /// retry. For a batch that is sent for the first time, it means that its writer has used those ids for other updates,
+    /// and must send these under new ones. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub repeats: u64,
+    /// The same as `repeats`, but only if some of those ids may have been closed before any update had used them.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub skipped: u64,
+    /// How many of its new calls are dated within the span of an imported file. `imported=skip` has left them out, and
+    /// with `imported=count` they count. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub imported: u64,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -80,6 +88,42 @@ pub struct PartOfImport {
     /// The sender has left out the calls that are older than the window. Any that have become so since are then taken.
     #[serde(default)]
     pub trust_times: bool,
+}
+
+/// Says what is to become of a write's calls that an imported file may have brought too.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ImportedRule {
+    /// For the new calls that are dated within the span of an imported file. By default the write gets 409, and has no
+    /// effect. `skip` leaves them out, and `count` counts them as other calls than the file's.
+    #[serde(default)]
+    #[param(value_type = Option<String>, pattern = "^(refuse|skip|count)$")]
+    pub imported: Imported,
+}
+
+/// Which seconds of call time have been supplied by files, and which by streams.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImportSpans {
+    /// The last position of the log that this reflects.
+    pub position: u64,
+    /// The files that hold a span, in the order of their sources.
+    pub files: Vec<FileSpan>,
+    /// Every call that came from no file is dated within one of these spans. Each has its first and last second, in order.
+    pub streamed: Vec<[u32; 2]>,
+}
+
+/// The seconds that an imported file has supplied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileSpan {
+    /// The source of its rows.
+    #[schema(value_type = String)]
+    pub source: Source,
+    /// What it was called when it was last imported.
+    pub name: String,
+    /// The first second.
+    pub first: u32,
+    /// The last second.
+    pub last: u32,
 }
 
 /// What `tidewater import` holds the dates of its files against.
@@ -166,4 +210,7 @@ pub struct ImportedFiles {
     #[schema(value_type = Object)]
     #[serde(deserialize_with = "crate::distinct::keys")]
     pub files: BTreeMap<Source, KnownFile>,
+    /// Their calls are other calls than any stream's, so they take no span.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub not_streamed: bool,
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
 use crate::leap::Count;
-use crate::{Batch, ClusterId, Dating, Edge, FieldColumn, Inserts, Omission, Source, SourceChange, Time};
+use crate::{Batch, ClusterId, Dating, Edge, FieldColumn, Imported, Inserts, Omission, Source, SourceChange, Time};
 
 pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 3 };
 /// Release 0.1.0's records, which are the same without the [`Dating`] that begins a record.
@@ -91,7 +91,9 @@ impl Attributed {
         let dating = take(rest).map_err(|_| malformed())?;
         let record = match take(rest).map_err(|_| malformed())? {
             Record::Batch(batch) if !batch.is_well_formed() => return Err(malformed()),
-            Record::Bulk(chunk) if chunk.seqs().is_none() => return Err(malformed()),
+            Record::Bulk(chunk) if chunk.seqs().is_none() || matches!(chunk.imported, Some((Imported::Skip, _))) => {
+                return Err(malformed());
+            }
             record => record,
         };
         let token: Option<String> = if rest.is_empty() { None } else { Some(take(rest).map_err(|_| malformed())?) };
@@ -136,15 +138,12 @@ impl Record {
     /// The sources that its writer must own. Some may come more than once.
     pub fn sources(&self) -> Vec<&Source> {
         match self {
-            Self::Batch(batch) => batch.runs().map(|(source, ..)| source).collect(),
-            Self::Bulk(BulkChunk { source, .. })
-            | Self::Source(
-                SourceChange::Close { source, .. }
-                | SourceChange::CloseRuns { source, .. }
-                | SourceChange::Reserve { source, .. },
-            ) => vec![source],
-            Self::Source(SourceChange::BeginImport(import)) => import.sources.iter().collect(),
-            Self::Source(SourceChange::Files { files, .. }) => files.iter().map(|(source, _)| source).collect(),
+            Self::Batch(batch) => {
+                let closed = batch.closings.iter().flat_map(SourceChange::sources);
+                batch.runs().map(|(source, ..)| source).chain(closed).collect()
+            }
+            Self::Bulk(chunk) => vec![&chunk.source],
+            Self::Source(change) => change.sources(),
             _ => Vec::new(),
         }
     }
@@ -207,6 +206,10 @@ pub struct BulkChunk {
     /// No call is dated before this. The gateway fills it in, and only a [`Record`] stores it.
     #[serde(skip)]
     pub earliest: Time,
+    /// As for [a batch](Batch::imported), with the times of its earliest and its latest call. Those alone are held
+    /// against files' spans, so no call can be skipped.
+    #[serde(skip)]
+    pub imported: Option<(Imported, [Time; 2])>,
 }
 
 impl BulkChunk {
@@ -241,6 +244,7 @@ impl BulkChunk {
                 sketch: Vec::new(),
                 slices: BTreeMap::new(),
                 earliest: 0,
+                imported: None,
             },
             object,
         )

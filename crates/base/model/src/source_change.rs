@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Import, KnownFile, Position, Source};
+use crate::{Import, KnownFile, Position, Source, Time};
 
 /// What the names of the sources under which ids are reserved begin with.
 pub const RESERVED_PREFIX: &str = "reserved:";
@@ -40,12 +40,36 @@ pub enum SourceChange {
     EndImport { began: Position },
     /// Says which files some sources stand for. It does nothing at all if another such record has had an effect after
     /// the position `based_on`, so two importers cannot both continue a file, or both bring the same rows.
+    ///
+    /// The releases that had no spans logged this. Each of its files holds the span that its index states.
     Files { based_on: Position, files: Vec<(Source, KnownFile)> },
     /// Completes the source's handover at this position. From here on, a record that is [attributed](crate::Attributed)
     /// to a token has no effect if it uses the source, unless that handover or a later one was to that token.
     ShutOut { source: Source, handed_over: Position },
     /// A [handover](Self::HandOver) that does nothing if the source's last one came after `as_of`, and was to another token.
     HandOverAsOf { source: Source, token: String, as_of: Position },
+    /// [`Files`](Self::Files), of which some take a span, from its first second to its last, beside any that they hold.
+    /// It does nothing at all if a stream has supplied a second of one.
+    FilesWithSpans { based_on: Position, files: Vec<(Source, KnownFile)>, spans: Vec<(Source, [Time; 2])> },
+}
+
+impl SourceChange {
+    /// Whether it only closes ids.
+    pub fn is_closing(&self) -> bool {
+        matches!(self, Self::Close { .. } | Self::CloseRuns { .. })
+    }
+
+    /// The sources that its writer must own.
+    pub fn sources(&self) -> Vec<&Source> {
+        match self {
+            Self::Close { source, .. } | Self::CloseRuns { source, .. } | Self::Reserve { source, .. } => vec![source],
+            Self::BeginImport(import) => import.sources.iter().collect(),
+            Self::Files { files, .. } | Self::FilesWithSpans { files, .. } => {
+                files.iter().map(|(source, _)| source).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a

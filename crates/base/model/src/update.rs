@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldColumn, Fields, MarkNote, Time, VertexId};
+use crate::{FieldColumn, Fields, MarkNote, SourceChange, Time, VertexId};
 
 /// The most updates that one batch may hold.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -79,6 +79,15 @@ impl Change {
         matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_) | Self::MarkIf { .. })
     }
 
+    /// The time of the call that it inserts. A self-call is none.
+    #[inline]
+    pub fn call_time(self) -> Option<Time> {
+        match self {
+            Self::Insert(call) if call.src != call.dst => Some(call.time),
+            _ => None,
+        }
+    }
+
     /// The caller and the callee. A mark has one vertex for both.
     #[inline]
     pub fn ends(self) -> (VertexId, VertexId) {
@@ -127,6 +136,27 @@ pub struct Batch {
     /// [`Record`](crate::Record) stores it.
     #[serde(skip)]
     pub based_on: Option<Screening>,
+    /// What is to become of its new calls that are dated within a file's span. Only a gateway fills this in. Without it
+    /// they count, as they did in the releases that had no spans.
+    #[serde(skip)]
+    pub imported: Option<Imported>,
+    /// The [closings](SourceChange::is_closing) by which a feed notes how far it has read. They follow the updates, and
+    /// have an effect only if those do.
+    #[serde(skip)]
+    pub closings: Vec<SourceChange>,
+}
+
+/// What becomes of a stream's new call that is dated within the span of an imported file, which may have brought it too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Imported {
+    /// Its whole record has no effect, and uses no id.
+    #[default]
+    Refuse,
+    /// It is left out, and its id is used.
+    Skip,
+    /// It counts, as another call than any of the file's.
+    Count,
 }
 
 /// A feed's look at the imported files. It is out of date once they have changed, if any has a call within its times.
@@ -172,6 +202,7 @@ impl Batch {
             _ => None,
         };
         self.fields.suits(insert)
+            && self.closings.iter().all(SourceChange::is_closing)
             && self.updates.iter().all(|update| {
                 usize::from(update.source) < self.sources.len()
                     && !matches!(update.change, Change::Insert(Edge { weight: 0, .. }))

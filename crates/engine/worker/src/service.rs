@@ -146,6 +146,9 @@ impl WorkerService {
             ToWorker::Overlap { position, reply } => {
                 reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(position, Sources::overlap)).await)
             }
+            ToWorker::CopySources { reply } => {
+                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(0, Sources::copy)).await)
+            }
             ToWorker::SkippedIn { positions, reply } => {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
                 reply.with(host.runtime.within(WATCH_HOLD, marks).await)

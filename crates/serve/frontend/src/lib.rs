@@ -1,6 +1,6 @@
 //! What a gateway asks of the cluster.
 //!
-//! - A [`Writer`] logs records, and acknowledges them once they are safe.
+//! - A [`Writer`] logs records, and acknowledges them once they are safe. [`Outcomes`] say what has become of each.
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back.
 //! - A [`Monitor`] says whether those supersteps are keeping up.
 //!
@@ -21,4 +21,4 @@ pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor, ZoneHarm, ZoneLoss};
 pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
 pub use self::subscribe::Subscription;
-pub use self::write::{UnverifiedLogs, Writer};
+pub use self::write::{OutcomeUnknown, Outcomes, UnverifiedLogs, Writer};

@@ -107,6 +107,17 @@ pub(crate) mod subscribe {
     pub(crate) const GAP_DELAY: Duration = Duration::from_secs(2);
 }
 
+pub(crate) mod write_outcomes {
+    use super::Duration;
+
+    /// How long a write waits for the log to be followed, both before and after its record is logged.
+    pub(crate) const WAIT: Duration = Duration::from_secs(5);
+    /// A gateway that has not read what a superstep had so long ago goes on from the leader's copy of the sources.
+    pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
+    /// The outcomes of so many records are kept, which is more than are logged while a write waits for the witnesses.
+    pub(crate) const KEPT_MAX: usize = 1 << 16;
+}
+
 pub(crate) mod write_witnessed_log {
     use super::Duration;
 

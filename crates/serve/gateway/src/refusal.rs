@@ -4,11 +4,12 @@ use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tidewater_api::Problem;
-use tidewater_frontend::ReadError;
+use tidewater_api::{Conflict, Problem};
+use tidewater_frontend::{OutcomeUnknown, ReadError};
 use tidewater_host::{LogError, StoreError};
 use tidewater_inquiry::InquiryError;
-use tidewater_model::{Position, Superstep};
+use tidewater_model::{Position, Superstep, date};
+use tidewater_protocol::sources::Void;
 use tidewater_query::QueryError;
 
 use crate::stamps::stamp_headers;
@@ -21,11 +22,12 @@ pub struct Refusal {
     pub row: Option<usize>,
     pub stamp: Option<(Superstep, Position)>,
     pub is_cleared: bool,
+    pub conflict: Option<Conflict>,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false }
+        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false, conflict: None }
     }
 
     /// The request cannot be understood.
@@ -60,6 +62,46 @@ impl From<LogError> for Refusal {
         match error {
             LogError::Trimmed(_) => Self::new(StatusCode::GONE, error),
             LogError::Unavailable(_) | LogError::Untrustworthy(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<OutcomeUnknown> for Refusal {
+    fn from(error: OutcomeUnknown) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<Void> for Refusal {
+    fn from(void: Void) -> Self {
+        let conflict = |with, detail| Self { conflict: Some(with), ..Self::new(StatusCode::CONFLICT, detail) };
+        match void {
+            // The next attempt is judged by the new owners, and told why.
+            Void::ShutOut | Void::Outdated => {
+                Self::unavailable("a source has gone to another writer while this write was on its way; try again")
+            }
+            Void::MeetsFile { index, name, span } => {
+                let (row, [first, last]) = (index.map(|index| index + 1), span.map(date));
+                let (calls, remedy) = match row {
+                    Some(row) => (format!("row {row}: this call is"), "with imported=skip to leave such calls out"),
+                    None => ("this chunk's calls may be".into(), "without such calls"),
+                };
+                let detail = format!(
+                    "{calls} dated within the span of the imported file {name:?}, from {first} to {last}, and would count \
+                     twice if the file had it too. Send it again {remedy}, or with imported=count if they are other \
+                     calls than the file's. Nothing of it was applied"
+                );
+                Self { row, ..conflict(Conflict::Imported, detail) }
+            }
+            Void::MeetsStreams { name, streamed } => {
+                let [first, last] = streamed.map(date);
+                let detail = format!(
+                    "a feed or another writer has sent calls dated from {first} to {last}, within the span of {name:?}. A \
+                     call that both have would count twice. Import only the earlier rows, with --before {first}, or give \
+                     --not-streamed if no stream has any of the file's calls"
+                );
+                conflict(Conflict::Streamed, detail)
+            }
         }
     }
 }
@@ -132,6 +174,7 @@ impl IntoResponse for Refusal {
             superstep: self.stamp.map(|(superstep, _)| superstep),
             cutoff: self.stamp.map(|(_, cutoff)| cutoff),
             cleared: self.is_cleared,
+            conflict: self.conflict,
         };
         let stamp = self.stamp.map(|(superstep, cutoff)| stamp_headers(superstep, cutoff));
         let mut response = (self.status, stamp, Json(problem)).into_response();

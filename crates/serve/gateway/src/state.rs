@@ -110,7 +110,6 @@ impl GatewayState {
             never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
             never = self.0.writes.keep_taking_census() => match never {},
-            never = self.0.writes.keep_listing_closed_ids(reader) => match never {},
             never = self.clean_up(reader) => match never {},
         }
     }

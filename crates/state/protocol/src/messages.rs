@@ -271,6 +271,8 @@ requests! {
         CountRepeats { position: Position, intent: Intent } -> Option<(Position, crate::sources::Repeats)>;
         /// Likewise where files and other writers could have the same calls.
         Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
+        /// All that the leader knows of the sources, and as of which position. `None` after a while.
+        CopySources -> Option<(Position, crate::sources::SourcesCopy)>;
         /// Since which superstep it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
         Rises { proof: Proof, program: usize } -> Option<(Superstep, Vec<u64>)>;
     }

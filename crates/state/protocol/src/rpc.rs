@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
 use tidewater_model::format::Format;
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 16 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 16 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 17 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 17 };
 
 /// A question for another node, and the type of its answer. The macro `requests!` declares them.
 pub trait Request: Clone + Send + Sync {

@@ -1,6 +1,9 @@
 //! Ids that are closed, used long ago or sent out of order: a writer is told what has no effect.
 
-use tidewater_model::{Record, SourceChange};
+use std::collections::BTreeSet;
+
+use tidewater_client::Written;
+use tidewater_model::{Record, SourceChange, Update};
 
 use super::*;
 
@@ -92,56 +95,96 @@ async fn reserving_in_each_epoch_takes_one_source_and_the_old_ids_still_apply_on
     }
 }
 
+/// Posts calls with these ids to one gateway, until it acknowledges them.
+async fn acknowledged(cluster: &Cluster, gateway: usize, source: &str, seqs: impl IntoIterator<Item = u64>) -> Written {
+    let updates = seqs.into_iter().map(|seq| Update { source: 0, seq, change: insert(1, 2, 1, 0) }).collect();
+    let batch = Batch { sources: vec![self::source(source)], updates, ..Batch::default() };
+    let client = Client::new([&cluster.gateways()[gateway]]).unwrap().with_patience(PATIENCE);
+    client.write_with(&batch, WriteOptions::default()).await.unwrap()
+}
+
 #[tokio::test]
-async fn while_no_worker_answers_a_write_under_a_closed_id_is_told_or_refused_and_any_other_is_taken() {
+async fn while_no_worker_answers_ids_can_be_closed_and_every_write_is_told_of_that() {
     let cluster = start(&["--workers=1"]).await;
-    let other = cluster.client().for_each_gateway().nth(1).unwrap();
+    let (other, worker) = (cluster.client().for_each_gateway().nth(1).unwrap(), cluster.node("worker-0"));
     other.close(source("switch"), 10).await.unwrap();
-    await_position(&cluster, other.close_runs(source("switch"), &[20..=29]).await.unwrap()).await;
-    let write = async |source: &str, seqs: &[u64]| {
-        let rows = String::from_iter(seqs.iter().map(|seq| format!("{source},{seq},insert,1,2,1,0\n")));
-        post_rows(&cluster, &rows).await
-    };
-    // A gateway makes its list a moment after the superstep.
-    let worker = cluster.node("worker-0");
-    eventually("a refusal", async || {
-        worker.freeze();
-        let is_refused = write("switch", &[25]).await.text().contains("which ids are closed");
-        if !is_refused {
-            worker.thaw();
-            apply(&cluster, "marks", &[Change::Flag(1)]).await;
-        }
-        is_refused
-    })
-    .await;
-
-    assert_eq!(write("switch", &[5, 9, 30]).await.json()["skipped"], 2);
-    for reply in [write("switch", &[31]).await, write("new", &[5]).await] {
-        assert!(reply.status == 200 && reply.json()["skipped"].is_null(), "{}", reply.text());
+    worker.freeze();
+    other.close_runs(source("switch"), &[20..=29]).await.unwrap();
+    for (source, seqs, skipped) in
+        [("switch", &[25][..], 1), ("switch", &[5, 9, 30], 2), ("switch", &[12, 31], 0), ("new", &[5], 0)]
+    {
+        let written = acknowledged(&cluster, 0, source, seqs.iter().copied()).await;
+        assert_eq!([written.skipped, written.repeats], [skipped; 2], "{source} {seqs:?}");
     }
-    write("switch", &[12]).await.assert_refused(503, "which ids are closed");
-    let closing = serde_json::json!({"source": "new", "below": 10}).to_string();
-    post(&cluster, "/v1/sources/close", "application/json", closing).await.assert_refused(503, "which ids are closed");
-
     worker.thaw();
-    cluster.client().write(&Batch::numbered(source("new"), 6, [insert(1, 2, 1, 0)])).await.unwrap();
     assert_eq!(edges(&cluster).await, [[1, 2, 4, 0]]);
 }
 
 #[tokio::test]
-#[should_panic = "is not told"]
-async fn open_bug_a_gateway_that_has_heard_of_no_superstep_gives_a_write_under_a_closed_id_a_plain_acknowledgement() {
+async fn a_gateway_that_has_heard_of_no_superstep_tells_a_writer_of_closed_ids() {
     let cluster = start(&["--workers=1"]).await;
     await_position(&cluster, cluster.client().close(source("switch"), 10).await.unwrap()).await;
     let gateway = cluster.node("gateway-0");
     cluster.node("worker-0").freeze();
     gateway.kill();
     cluster.successor(&gateway);
-    eventually("the gateway", async || request(&cluster, Method::GET, "/healthz").send().await.is_ok()).await;
-    eventually("an acknowledgement", async || {
-        let reply = post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
-        assert!(reply.status != 200 || reply.json()["skipped"] == 1, "the writer is not told");
-        reply.status == 200
-    })
-    .await;
+    assert_eq!(acknowledged(&cluster, 0, "switch", [5]).await.skipped, 1);
+}
+
+#[tokio::test]
+async fn every_answer_counts_just_the_ids_that_were_used_through_any_gateway_however_lately() {
+    let cluster = start(&["--workers=1", "--checkpoint-interval=50ms", "--trim-after=10ms"]).await;
+    let (mut random, mut used) = (fastrand::Rng::with_seed(1), BTreeSet::new());
+    let mut write_some = async |count| {
+        for _ in 0..count {
+            let (source, first) = (["one", "other"][random.usize(..2)], random.u64(..600));
+            let seqs = Vec::from_iter((first..first + random.u64(1..20)).step_by(random.usize(1..3)));
+            let repeats = seqs.iter().filter(|&&seq| !used.insert((source, seq))).count() as u64;
+            let written = acknowledged(&cluster, random.usize(..2), source, seqs.iter().copied()).await;
+            assert!(written.repeats == repeats || (written.is_retried && written.repeats == seqs.len() as u64));
+        }
+    };
+    write_some(40).await;
+    // A gateway that starts now has only the leader's word for those.
+    trimming::trim_past(&cluster, cluster.client().write(&Batch::default()).await.unwrap()).await;
+    let gateway = cluster.node("gateway-0");
+    gateway.kill();
+    cluster.successor(&gateway);
+    write_some(40).await;
+    let worker = cluster.node("worker-0");
+    worker.freeze();
+    write_some(20).await;
+    worker.thaw();
+    assert_eq!(edges(&cluster).await[0], [1, 2, used.len() as u64, 0]);
+}
+
+#[tokio::test]
+async fn two_writers_that_race_for_the_same_ids_are_told_which_has_lost() {
+    let cluster = start(&["--workers=1"]).await;
+    for first in (0..300).step_by(10) {
+        let write = |gateway| acknowledged(&cluster, gateway, "switch", first..first + 10);
+        let (one, other) = tokio::join!(write(0), write(1));
+        assert!(one.reused_ids() + other.reused_ids() == 10 || one.is_retried || other.is_retried);
+    }
+}
+
+#[tokio::test]
+async fn a_feeds_marks_are_closed_with_its_calls_or_not_at_all() {
+    let cluster = start(&["--workers=1"]).await;
+    std::fs::write(cluster.dir().join("calls"), "src,dst,time\n8,9,1700000000\n").unwrap();
+    overlaps::assert_imported(&cluster, &["calls"]);
+    let (calls, mark) = (source("kafka:calls:0"), source("kafka:calls:0:last"));
+    let batch = |seq, time, closed: &Source| Batch {
+        closings: vec![SourceChange::Close { source: closed.clone(), below: seq + 7 }],
+        ..Batch::numbered(calls.clone(), seq, [insert(1, 2, 1, time)])
+    };
+    let feed = cluster.client().for_feed();
+    feed.write(&batch(0, 60, &mark)).await.unwrap();
+    assert!(feed.write(&batch(1, 1_700_000_000, &mark)).await.unwrap_err().meets_a_file());
+    for (client, closed) in [(&feed, &calls), (&cluster.client(), &mark)] {
+        assert!(client.write(&batch(1, 60, closed)).await.unwrap_err().to_string().contains("only a feed may close"));
+    }
+    let listed = feed.sources(Some(calls.clone()), 0).await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.lowest_open)), [Some(1), Some(7)]);
+    run(&cluster, &["verify"]).unwrap();
 }

@@ -44,7 +44,7 @@ fn false_file(source: &Source, root: Option<NodeRef>) -> ImportedFiles {
         index: Some(FileIndex { earliest: 0, latest: u32::MAX, line: 0 }),
         claim: root.map(claim),
     };
-    ImportedFiles { based_on: u64::MAX, files: [(source.clone(), file)].into() }
+    ImportedFiles { not_streamed: false, based_on: u64::MAX, files: [(source.clone(), file)].into() }
 }
 
 #[tokio::test]
@@ -76,7 +76,10 @@ async fn a_file_whose_samples_the_leader_has_forgotten_is_still_known_by_its_row
             KnownFile { name: "later".into(), versions, provenance: None, samples: None, index: None, claim: None };
         let files =
             (0..KnownFile::PER_RECORD_MAX).map(|it| (Source::new(format!("{record}.{it}")).unwrap(), file.clone()));
-        client.note_files(&ImportedFiles { based_on: u64::MAX, files: files.collect() }).await.unwrap();
+        client
+            .note_files(&ImportedFiles { not_streamed: false, based_on: u64::MAX, files: files.collect() })
+            .await
+            .unwrap();
     }
     let monday = client.sources(Source::new("import:").ok(), 0).await.unwrap().remove(0).file.unwrap();
     assert_eq!(monday.claim.unwrap().lines.len(), RowClaim::LINES_KEPT);

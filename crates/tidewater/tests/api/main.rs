@@ -57,7 +57,7 @@ mod shadows;
 mod shared_budgets;
 mod sizing;
 mod sources;
-mod streamed_rows;
+mod spans;
 mod surges;
 mod trimming;
 mod verify;
@@ -72,7 +72,7 @@ use std::time::Duration;
 use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
-use tidewater_client::{Client, Export, ExportOptions, Wanted};
+use tidewater_client::{Client, Export, ExportOptions, Imported, Wanted, WriteOptions};
 use tidewater_harness::{Cluster, PATIENCE, S3_CREDENTIALS};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Position, Source};
 
@@ -120,6 +120,11 @@ async fn eventually(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
 
 fn insert(src: u64, dst: u64, weight: u32, time: u32) -> Change {
     Change::Insert(Edge { src, dst, weight, time })
+}
+
+/// For calls that are other calls than any imported file's, though their times may meet.
+fn counting() -> WriteOptions<'static> {
+    WriteOptions { imported: Imported::Count, ..WriteOptions::default() }
 }
 
 /// Writes changes under a source that has not been used yet, and waits until reads show them.

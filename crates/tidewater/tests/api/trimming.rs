@@ -34,7 +34,7 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
 
     let mut sent = 0;
     eventually("the chunks to be collected", async || {
-        client.write(&batch(sent)).await.unwrap();
+        client.write_with(&batch(sent), counting()).await.unwrap();
         sent += 1;
         chunks() == 0
     })
@@ -48,7 +48,7 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");
 
     fs::write(cluster.dir().join("later"), format!("src,dst,weight,time\n902,903,3,{sent}\n")).unwrap();
-    run(&cluster, &["import", "--bulk", "later"]).unwrap();
+    run(&cluster, &["import", "--bulk", "--not-streamed", "later"]).unwrap();
     let expected = edges(&cluster).await;
     cluster.crash();
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
@@ -57,7 +57,7 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
 }
 
 /// Writes until the log no longer has this position.
-async fn trim_past(cluster: &Cluster, position: Position) {
+pub async fn trim_past(cluster: &Cluster, position: Position) {
     // The local log is trimmed a file at a time, and these repeats fill one.
     let expire = Change::Expire { src: 1 << 63, dst: (1 << 63) + 1 };
     let filler = Batch::numbered(Source::new("filler").unwrap(), 1 << 63, vec![expire; BATCH_UPDATES_MAX]);

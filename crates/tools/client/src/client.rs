@@ -5,6 +5,7 @@
 
 mod endpoints;
 mod queries;
+pub(crate) mod writes;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -16,12 +17,12 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
     Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
-    ImportEnd, ImportOverlap, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods,
-    Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement,
-    Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status,
-    StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    ImportEnd, ImportOverlap, ImportSpans, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
+    Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds,
+    Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp,
+    Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{Batch, Bounds, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
+use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, VertexId};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -108,33 +109,6 @@ impl Client {
         self.session.for_each_gateway().map(|session| Self { session })
     }
 
-    /// Returns once the whole batch is durable.
-    pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
-        self.write_as(batch, PartOfImport::default()).await
-    }
-
-    /// The same for a batch whose calls were within the [bounds](Self::bounds). None is refused for having aged since.
-    pub async fn write_trusting_times(&self, batch: &Batch) -> Result<Position, Error> {
-        self.write_as(batch, PartOfImport { trust_times: true, ..PartOfImport::default() }).await
-    }
-
-    /// The same for a batch with flags, clears or unflags. Each mark keeps the reason, as does the audit log.
-    pub async fn mark(&self, batch: &Batch, reason: &str) -> Result<Position, Error> {
-        let body = &Record::Batch(batch.clone()).encode();
-        let sending = self.session.persist(ANSWER_LIMIT, |at| async move {
-            let request = at.request(Method::POST, "/v1/updates").query(&[("reason", reason)]);
-            at.fetch(request.header(CONTENT_TYPE, BINARY).body(body.clone())).await
-        });
-        sending.await.map(|answer: Acknowledgement| answer.position)
-    }
-
-    pub(crate) async fn write_as(&self, batch: &Batch, import: PartOfImport) -> Result<Position, Error> {
-        let body = Record::Batch(batch.clone()).encode();
-        let answer: Acknowledgement =
-            self.session.post(&part_of("/v1/updates", import), BINARY, body, ANSWER_LIMIT).await?;
-        Ok(answer.position)
-    }
-
     /// Puts what [`BulkChunk::pack`] made into the cluster's store. Chunks may be stored in any order.
     pub async fn store_chunk(&self, chunk: &BulkChunk, object: Bytes) -> Result<StoredChunk, Error> {
         let path = format!("/v1/imports/chunks?source={}&seq={}", chunk.source, chunk.seq);
@@ -172,6 +146,12 @@ impl Client {
     /// Where files and other writers could have the same calls, as of the position `min_cutoff` or later.
     pub async fn import_overlap(&self, min_cutoff: Position) -> Result<ImportOverlap, Error> {
         let path = &format!("/v1/imports/overlap?min_cutoff={min_cutoff}");
+        self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
+    }
+
+    /// Which seconds files and streams have supplied, as of all that was acknowledged and the position `min_cutoff`.
+    pub async fn import_spans(&self, min_cutoff: Position) -> Result<ImportSpans, Error> {
+        let path = &format!("/v1/imports/spans?min_cutoff={min_cutoff}");
         self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
     }
 

@@ -1,6 +1,6 @@
 //! Why a request failed.
 
-use tidewater_api::Problem;
+use tidewater_api::{Conflict, Problem};
 use tidewater_model::ClusterId;
 
 /// Why a request failed. For one that was retried, this is why the last attempt did.
@@ -44,6 +44,16 @@ impl Error {
             Self::Refused(problem) => matches!(problem.status, 408 | 429 | 502..=504),
             Self::Setup(_) | Self::OtherCluster { .. } | Self::Unexpected(_) => false,
         }
+    }
+
+    /// Whether a write has had no effect, because a new call is dated within the span of an imported file.
+    pub fn meets_a_file(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.conflict == Some(Conflict::Imported))
+    }
+
+    /// Whether a file was refused, because streams have sent calls within its span.
+    pub fn meets_streams(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.conflict == Some(Conflict::Streamed))
     }
 
     /// Names only the gateway and the root cause: a path may hold a subscriber's number.

@@ -27,13 +27,14 @@ mod session;
 
 pub use alerts::Alerts;
 pub use client::Client;
+pub use client::writes::{WriteOptions, Written};
 pub use download::Download;
 pub use error::Error;
 pub use importer::Importer;
 pub use log::Log;
 pub use pin::Pin;
 pub use tidewater_api::*;
-pub use tidewater_model::ClusterId;
+pub use tidewater_model::{ClusterId, Imported};
 
 /// What a cluster may ask of a client.
 #[derive(Clone, Default)]

@@ -138,15 +138,29 @@ impl Session {
         body: Bytes,
         limit: Duration,
     ) -> Result<T, Error> {
-        let body = &body;
-        self.persist(limit, |gateway| async move {
-            let mut request = gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone());
+        Ok(self.post_counted(path, &(), kind, body, limit).await?.0)
+    }
+
+    /// The same with further parameters. It also says how many attempts were begun.
+    pub async fn post_counted<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &(impl Serialize + Sync),
+        kind: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<(T, u64), Error> {
+        let (body, attempts) = (&body, &AtomicU64::new(0));
+        let posting = self.persist(limit, |gateway| async move {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            let request = gateway.request(Method::POST, path).query(query);
+            let mut request = request.header(CONTENT_TYPE, kind).body(body.clone());
             if let Some(revision) = self.orders_revision {
                 request = request.header(ORDERS_REVISION_HEADER, revision);
             }
             gateway.fetch(if self.is_feed { request.header(FEED_HEADER, "1") } else { request }).await
-        })
-        .await
+        });
+        Ok((posting.await?, attempts.load(Ordering::Relaxed)))
     }
 
     /// Reads something that a superstep may not have.

@@ -75,7 +75,7 @@ pub async fn claim_all(
     known: &mut KnownFiles,
     targets: &[Target],
     shared: Vec<SharedRows>,
-    horizon: Horizon,
+    (horizon, not_streamed): (Horizon, bool),
     counts: &mut Counts,
     outbox: &mut Outbox<'_>,
 ) -> Result<()> {
@@ -91,7 +91,7 @@ pub async fn claim_all(
         if group.waits {
             outbox.drain().await?;
         }
-        let Outcome { has_effect, is_overtaken } = note(client, known, group.files, targets).await?;
+        let Outcome { has_effect, is_overtaken } = note(client, known, group.files, targets, not_streamed).await?;
         if has_effect {
             outbox.send(group.blocks, known.position).await?;
             *counts += group.counts;
@@ -115,8 +115,9 @@ pub async fn note(
     known: &mut KnownFiles,
     files: BTreeMap<Source, KnownFile>,
     targets: &[Target],
+    not_streamed: bool,
 ) -> Result<Outcome> {
-    let mut record = ImportedFiles { based_on: 0, files };
+    let mut record = ImportedFiles { based_on: 0, files, not_streamed };
     loop {
         record.based_on = known.position;
         let now = KnownFiles::read(client, client.note_files(&record).await?).await?;

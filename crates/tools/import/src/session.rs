@@ -210,7 +210,15 @@ impl Session {
     async fn reindex(&mut self, target: &Target) -> Result<()> {
         let file = claims::reindex(&self.client, &self.known, target, self.read_horizon().await?).await?;
         let files = BTreeMap::from([(target.source.clone(), file)]);
-        let is_done = match claims::note(&self.client, &mut self.known, files, std::slice::from_ref(target)).await {
+        let is_done = match claims::note(
+            &self.client,
+            &mut self.known,
+            files,
+            std::slice::from_ref(target),
+            !self.options.heeds_streams(),
+        )
+        .await
+        {
             Ok(outcome) => outcome.has_effect,
             // Another token's file is known all the same, and its index is for that token to make.
             Err(error) if is_forbidden(&error) && !self.options.reindex => true,
@@ -249,8 +257,9 @@ impl Session {
             lookout = Some(Lookout::before_claims(client, known.position, targets, &shared, horizon.expired).await?);
         }
         let rows = targets.iter().map(|target| target.rows() - target.entry.claimed()).sum();
+        let not_streamed = !self.options.heeds_streams();
         let claim = async |mut outbox: Outbox<'_>| {
-            claims::claim_all(client, known, targets, shared, *horizon, counts, &mut outbox).await?;
+            claims::claim_all(client, known, targets, shared, (*horizon, not_streamed), counts, &mut outbox).await?;
             // Only the list shows that no claim was revoked. Once the import has ended, the leader may compute for
             // minutes before it answers.
             outbox.drain().await?;

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::leap::Count;
-use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Record, Screening, Source, SourceChange, Time, Update};
+use crate::{
+    Batch, BulkChunk, FieldColumn, Imported, MarkNote, Omission, Record, Screening, Source, SourceChange, Time, Update,
+};
 
 #[derive(Serialize, Deserialize)]
 enum Stored<'a> {
@@ -23,23 +25,41 @@ enum Stored<'a> {
     BulkWithSlices(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>),
     BatchBasedOn(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Option<Cow<'a, MarkNote>>, Screening),
     BulkWithEarliest(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>, Time),
+    BatchWithRule(
+        Cow<'a, [Source]>,
+        Cow<'a, [Update]>,
+        Cow<'a, FieldColumn>,
+        Option<Cow<'a, MarkNote>>,
+        Option<Imported>,
+        Cow<'a, [SourceChange]>,
+    ),
+    BulkWithRule(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>, Time, (Imported, [Time; 2])),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
-            Self::Batch(Batch { sources, updates, fields, note, based_on: Some(screening) }) => {
+            Self::Batch(Batch { sources, updates, fields, note, imported, closings, .. })
+                if imported.is_some() || !closings.is_empty() =>
+            {
+                let (fields, note) = (Cow::Borrowed(fields), note.as_deref().map(Cow::Borrowed));
+                Stored::BatchWithRule(sources.into(), updates.into(), fields, note, *imported, closings.into())
+            }
+            Self::Batch(Batch { sources, updates, fields, note, based_on: Some(screening), .. }) => {
                 let note = note.as_deref().map(Cow::Borrowed);
                 Stored::BatchBasedOn(sources.into(), updates.into(), Cow::Borrowed(fields), note, *screening)
             }
-            Self::Batch(Batch { sources, updates, fields, note: Some(note), based_on: None }) => {
+            Self::Batch(Batch { sources, updates, fields, note: Some(note), based_on: None, .. }) => {
                 Stored::BatchWithNote(sources.into(), updates.into(), Cow::Borrowed(fields), Cow::Borrowed(note))
             }
-            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None }) if fields.is_empty() => {
+            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None, .. }) if fields.is_empty() => {
                 Stored::Batch(sources.into(), updates.into())
             }
-            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None }) => {
+            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None, .. }) => {
                 Stored::BatchWithFields(sources.into(), updates.into(), Cow::Borrowed(fields))
+            }
+            Self::Bulk(chunk @ BulkChunk { imported: Some(imported), .. }) => {
+                Stored::BulkWithRule(Cow::Borrowed(chunk), Cow::Borrowed(&chunk.slices), chunk.earliest, *imported)
             }
             Self::Bulk(chunk) if chunk.earliest > 0 => {
                 Stored::BulkWithEarliest(Cow::Borrowed(chunk), Cow::Borrowed(&chunk.slices), chunk.earliest)
@@ -60,22 +80,31 @@ impl<'a> Deserialize<'a> for Record {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
         let batch = |sources: Cow<'_, [Source]>,
                      updates: Cow<'_, [Update]>,
-                     fields,
-                     note: Option<Cow<'_, MarkNote>>,
-                     based_on| {
-            let note = note.map(|note| Box::new(note.into_owned()));
-            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields, note, based_on })
+                     fields: Cow<'_, FieldColumn>,
+                     note: Option<Cow<'_, MarkNote>>| Batch {
+            sources: sources.into_owned(),
+            updates: updates.into_owned(),
+            fields: fields.into_owned(),
+            note: note.map(|note| Box::new(note.into_owned())),
+            ..Batch::default()
         };
         Ok(match Stored::deserialize(from)? {
-            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default(), None, None),
-            Stored::BatchWithFields(sources, updates, fields) => {
-                batch(sources, updates, fields.into_owned(), None, None)
-            }
+            Stored::Batch(sources, updates) => Self::Batch(batch(sources, updates, Cow::default(), None)),
+            Stored::BatchWithFields(sources, updates, fields) => Self::Batch(batch(sources, updates, fields, None)),
             Stored::BatchWithNote(sources, updates, fields, note) => {
-                batch(sources, updates, fields.into_owned(), Some(note), None)
+                Self::Batch(batch(sources, updates, fields, Some(note)))
             }
             Stored::BatchBasedOn(sources, updates, fields, note, screening) => {
-                batch(sources, updates, fields.into_owned(), note, Some(screening))
+                Self::Batch(Batch { based_on: Some(screening), ..batch(sources, updates, fields, note) })
+            }
+            Stored::BatchWithRule(sources, updates, fields, note, imported, closings) => Self::Batch(Batch {
+                imported,
+                closings: closings.into_owned(),
+                ..batch(sources, updates, fields, note)
+            }),
+            Stored::BulkWithRule(chunk, slices, earliest, imported) => {
+                let (slices, imported) = (slices.into_owned(), Some(imported));
+                Self::Bulk(BulkChunk { slices, earliest, imported, ..chunk.into_owned() })
             }
             Stored::BulkWithEarliest(chunk, slices, earliest) => {
                 Self::Bulk(BulkChunk { slices: slices.into_owned(), earliest, ..chunk.into_owned() })
@@ -137,6 +166,26 @@ mod tests {
         let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
         let record = Record::Bulk(BulkChunk { earliest: 3, ..chunk });
         assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 11], &plain[2..], &[0, 3]].concat());
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn the_rule_for_spans_and_a_batchs_closings_keep_their_layout() {
+        let source = || Source::new("s").unwrap();
+        let batch = |closing| {
+            let plain = Batch::numbered(source(), 9, [Change::Insert(CALL)]);
+            Record::Batch(Batch { imported: Some(Imported::Skip), closings: vec![closing], ..plain })
+        };
+        let closed = batch(SourceChange::Close { source: source(), below: 7 });
+        let payload = [0, 12, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 0, 0, 1, 1, 1, 0, 1, b's', 7];
+        assert_eq!(*RECORD.open(&closed.encode()).unwrap(), payload);
+        assert_eq!(Record::decode(&closed.encode()), Ok(closed));
+        assert!(Record::decode(&batch(SourceChange::EndImport { began: 1 }).encode()).is_err());
+
+        let chunk = BulkChunk::pack(source(), 0, &[CALL]).0;
+        let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
+        let record = Record::Bulk(BulkChunk { earliest: 3, imported: Some((Imported::Count, [3, 4])), ..chunk });
+        assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 13], &plain[2..], &[0, 3, 2, 3, 4]].concat());
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
 

@@ -15,7 +15,7 @@ use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources};
+use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources, Supply, Void, is_among};
 
 use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
@@ -72,11 +72,6 @@ fn new_rows(chunk: &BulkChunk, repeats: &[RangeInclusive<u64>]) -> u64 {
     chunk.rows - repeats.iter().map(|run| run.end() - run.start() + 1).sum::<u64>()
 }
 
-/// `runs` are in order.
-fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
-    runs.get(runs.partition_point(|run| *run.end() < seq)).is_some_and(|run| run.contains(&seq))
-}
-
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -100,23 +95,24 @@ pub struct Sequencer {
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
 #[derive(Serialize, Deserialize)]
-struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>, Option<Appendix>);
+struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>, Option<Appendix>, Option<Supply>);
 
 impl Serialize for Sequencer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored(self.clone(), Some(self.sources.losses().clone()), Some(self.sources.appendix().clone()))
-            .serialize(serializer)
+        let (losses, appendix) = (self.sources.losses().clone(), self.sources.appendix().clone());
+        Stored(self.clone(), Some(losses), Some(appendix), Some(self.supply().clone())).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored(mut sequencer, losses, appendix) = Stored::deserialize(deserializer)?;
+        let Stored(mut sequencer, losses, appendix, supply) = Stored::deserialize(deserializer)?;
         let position = sequencer.position();
         Arc::make_mut(&mut sequencer.sources).restore(
             position,
             losses.unwrap_or_default(),
             appendix.unwrap_or_default(),
+            supply,
         );
         Ok(sequencer)
     }
@@ -126,8 +122,8 @@ impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
         // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
-        // either, for the losses and for the appendix, and are otherwise left unread.
-        bytes.extend([0; 3]);
+        // either, for the losses, the appendix and the supply, and are otherwise left unread.
+        bytes.extend([0; 4]);
         take(&mut &*bytes)
     }
 
@@ -176,6 +172,16 @@ impl Sequencer {
     /// The sources of the imported files that have an index, with that.
     pub fn indexed_files(&self) -> impl Iterator<Item = (&Source, tidewater_model::FileIndex)> {
         self.sources.imports().indexed()
+    }
+
+    /// Who has supplied each second of call time.
+    pub fn supply(&self) -> &Supply {
+        self.sources.supply()
+    }
+
+    /// The sources of all imported files.
+    pub fn known_files(&self) -> impl Iterator<Item = &Source> {
+        self.sources.imports().known()
     }
 
     /// The time from which the window is counted.
@@ -238,18 +244,13 @@ impl Sequencer {
         self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
-    /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources, by a handover
-    /// or by a feed, or has not seen the latest files.
+    /// Moves on to the next record, and empties it if it is [`Void`].
     pub(super) fn enter(&mut self, logged: &mut Logged, settings: &Settings) {
         self.reach(logged.position, logged.checksum);
-        let is_outdated = self.sources.is_outdated(&logged.record);
-        if is_outdated {
-            Arc::make_mut(&mut self.sources).note_outdated(logged.position);
-        }
-        if is_outdated
-            || logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
-            || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
-        {
+        if let Err(void) = self.sources.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds) {
+            if void == Void::Outdated {
+                Arc::make_mut(&mut self.sources).note_outdated(logged.position);
+            }
             if let Record::Batch(batch) = &logged.record {
                 let marks = (0..).zip(&batch.updates).filter(|(_, it)| it.change.is_mark()).map(|(index, _)| index);
                 Arc::make_mut(&mut self.sources).note_skipped_marks(
@@ -370,51 +371,27 @@ impl Sequencer {
         let (mut now, position) = (self.stream_time(), self.position());
         let guard = self.leap_guard.as_mut().zip(settings.window);
         let mut judge = guard.map(|(guard, window)| guard.judge(window, now, position, dating));
-        let sources = Arc::make_mut(&mut self.sources);
-        let mut indexes = 0..;
-        let mut skipped_marks = Vec::new();
-        for (source, seqs, run) in batch.runs() {
-            let repeats = sources.admit(source, seqs);
-            let is_streamed = !sources.imports().brings_a_file(source);
-            for (update, index) in run.iter().zip(&mut indexes) {
-                if is_among(&repeats, update.seq) {
-                    skipped_marks.extend(update.change.is_mark().then_some(index));
-                    continue;
-                }
-                if is_streamed
-                    && let Change::Insert(call) = update.change
-                    && call.src != call.dst
-                {
-                    sources.note_streamed(position, call.time, call.time);
-                }
-                let fields = batch.fields.get(index as usize);
-                match update.change {
-                    Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
-                    Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call, fields)) => continue,
-                    Change::Insert(call) => now = now.max(call.time),
-                    Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
-                    _ => {}
-                }
-                apply(update.change, fields);
+        let marks_max = settings.limits.skipped_marks_max;
+        Arc::make_mut(&mut self.sources).admit_batch(position, batch, marks_max, |index, change| {
+            let fields = batch.fields.get(index);
+            match change {
+                Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => return,
+                Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call, fields)) => return,
+                Change::Insert(call) => now = now.max(call.time),
+                Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
+                _ => {}
             }
-        }
+            apply(change, fields);
+        });
         self.stream_time = CrossChecked::new(now.into());
-        sources.note_skipped_marks(position, skipped_marks, settings.limits.skipped_marks_max);
     }
 
     /// `None` if every row was seen before.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
-        let seqs = chunk.seqs().expect("decoding checks the numbers of a chunk");
-        let seqs = seqs.start..=seqs.max()?;
-        let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
-        (repeats != [seqs]).then(|| {
-            self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
-            if let Some(latest) = chunk.latest.filter(|_| !self.sources.imports().brings_a_file(&chunk.source)) {
-                Arc::make_mut(&mut self.sources).note_streamed(self.position.get(), chunk.earliest.min(latest), latest);
-            }
-            let chunk = chunk.without_sketch();
-            AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }
-        })
+        let position = self.position();
+        let repeats = Arc::make_mut(&mut self.sources).admit_chunk(position, &chunk).0?;
+        self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
+        Some(AdmittedChunk { chunk: chunk.without_sketch(), position, repeats, horizon: Horizon::default() })
     }
 
     pub(crate) fn change_source(&mut self, change: SourceChange) {

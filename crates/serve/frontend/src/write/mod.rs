@@ -8,6 +8,7 @@
 //! 3. [`Appends`](tidewater_cluster::log::Appends) notes whether the append failed, for the gateway's health.
 
 mod last_write;
+mod outcomes;
 mod witnessed_log;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
+pub use self::outcomes::{OutcomeUnknown, Outcomes};
 pub use self::witnessed_log::UnverifiedLogs;
 use self::witnessed_log::WitnessedLog;
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
-use tidewater_frontend::{Answer, Frontend, Health, Monitor, ReadError, Reader, Writer};
+use tidewater_frontend::{Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Writer};
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
 use tidewater_protocol::epoch::Epoch;
@@ -38,6 +38,7 @@ pub struct Cluster {
     host: Host,
     frontend: SetOnce<Frontend>,
     monitor: SetOnce<Monitor>,
+    outcomes: SetOnce<Outcomes>,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
     ticks: Ticks,
@@ -50,6 +51,7 @@ impl Cluster {
             host,
             frontend: SetOnce::new(),
             monitor: SetOnce::new(),
+            outcomes: SetOnce::new(),
             are_clocks_in_doubt: AtomicBool::new(false),
         }
     }
@@ -57,7 +59,8 @@ impl Cluster {
     pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Frontend, ControlError> {
         let frontend = Frontend::connect(self.host.clone()).await?;
         admission.await;
-        let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok();
+        let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok()
+            && self.outcomes.set(Outcomes::follow(&frontend.reader)).is_ok();
         assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(frontend)
     }
@@ -95,6 +98,11 @@ impl Cluster {
 
     pub async fn writer(&self, wait: Duration) -> Result<&Writer, Refusal> {
         Ok(&self.frontend(wait).await?.writer)
+    }
+
+    pub async fn outcomes(&self) -> Result<&Outcomes, Refusal> {
+        self.frontend(START_WAIT).await?;
+        Ok(self.outcomes.wait().await)
     }
 
     pub async fn store(&self) -> Result<&SharedStore, Refusal> {

@@ -8,10 +8,11 @@ use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{
-    Acknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles, RecentSpan,
+    Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportTimes, ImportedFiles,
+    RecentSpan,
 };
-use tidewater_model::{Import, KnownFile, SourceChange};
-use tidewater_protocol::sources::{Intent, Overlap};
+use tidewater_model::{Import, KnownFile, SourceChange, Time, Window};
+use tidewater_protocol::sources::{Intent, Overlap, Sources};
 use utoipa::IntoParams;
 
 use super::sources::change_source;
@@ -103,10 +104,37 @@ pub async fn overlap(
     Ok(Json(ImportOverlap { position, files_changed_at, streamed, recent_after, recent, outdated_at }))
 }
 
+/// See which seconds files and streams have supplied
+///
+/// A stream's call within a file's span gets 409, and so does a file whose span meets the streamed times.
+#[utoipa::path(get, path = "/v1/imports/spans", tag = "Writes", params(AsOf),
+    responses((status = OK, description = "As of all that was acknowledged", body = ImportSpans)),
+)]
+pub async fn spans(
+    State(cluster): State<Arc<Cluster>>,
+    Extension(caller): Extension<Caller>,
+    Query(AsOf { min_cutoff }): Query<AsOf>,
+) -> Result<Json<ImportSpans>, Refusal> {
+    caller.account.scans.admit(SOURCE_PAGE_COST).await;
+    let describe = |sources: &Sources| {
+        let files = sources.supply().files().map(|(source, [first, last])| FileSpan {
+            source: source.clone(),
+            name: sources.imports().name_of(source),
+            first,
+            last,
+        });
+        (files.collect(), sources.streamed())
+    };
+    let end = cluster.confirmed_end().await?.max(min_cutoff);
+    let (position, (files, streamed)) = cluster.outcomes().await?.look(end, describe).await?;
+    Ok(Json(ImportSpans { position, files, streamed }))
+}
+
 /// Say which files some sources stand for
 ///
 /// For `tidewater import`, which compares its files with those in `/v1/sources`. The record has no effect if any file
 /// there has changed since `based_on`, so read the list again to find out. A file whose index is not in the store gets 409.
+/// So does a new or grown one whose span meets the times of streamed calls, unless `not_streamed` is given.
 #[utoipa::path(post, path = "/v1/imports/files", tag = "Writes", request_body = ImportedFiles,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
@@ -117,7 +145,7 @@ pub async fn files(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let ImportedFiles { based_on, mut files } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let ImportedFiles { based_on, mut files, not_streamed } = body.receive(BATCH_BODY).await?.json(&headers)?;
     files.values_mut().filter(|file| file.index.is_none()).for_each(KnownFile::forget_index);
     if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
         let detail = format!("give from 1 to {} `files`, as `tidewater import` does", KnownFile::PER_RECORD_MAX);
@@ -134,5 +162,23 @@ pub async fn files(
     // This record may replace runs whose rows have come, and nothing would show that afterwards.
     UnsentNodes::of(&caller, &cluster).await?.settle(&indexes, &known).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), files.keys().cloned());
-    change_source(&writes, &caller, intent, SourceChange::Files { based_on, files: files.into_iter().collect() }).await
+    // If the record has an effect, the files are still as they were listed here.
+    let has_new_rows = |source, file: &KnownFile| known.get(source).is_none_or(|old| old.file.rows() != file.rows());
+    let supplying = files.iter().filter(|(source, file)| !not_streamed && has_new_rows(*source, file));
+    let first_kept = first_second_kept(&cluster);
+    let spans = Vec::from_iter(supplying.filter_map(|(source, file)| {
+        let index = file.index.filter(|index| index.latest >= first_kept.max(index.earliest))?;
+        Some((source.clone(), [index.earliest.max(first_kept), index.latest]))
+    }));
+    let change = SourceChange::FilesWithSpans { based_on, files: files.into_iter().collect(), spans };
+    let (end, outcomes) = (cluster.confirmed_end().await?, cluster.outcomes().await?);
+    outcomes.look(end, |sources| sources.ensure_unstreamed(&change)).await?.1?;
+    change_source(&writes, &caller, intent, change).await
+}
+
+/// No call before this counts any more, whoever brings it, so no file need hold those seconds.
+fn first_second_kept(cluster: &Cluster) -> Time {
+    let (window, latest) = (cluster.window().map(Window::new), cluster.latest());
+    let expired = window.zip(latest).and_then(|(window, latest)| window.latest_expired(latest.value.stream_time.time));
+    expired.map_or(0, |expired| expired.saturating_add(1))
 }

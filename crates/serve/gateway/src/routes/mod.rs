@@ -105,6 +105,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(imports::end))
         .routes(routes!(imports::times))
         .routes(routes!(imports::overlap))
+        .routes(routes!(imports::spans))
         .routes(routes!(imports::files))
         .routes(routes!(indexes::store, indexes::segment))
         .routes(routes!(sources::close))

@@ -20,9 +20,7 @@ use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::{
-    Kind, LEADER_LIMIT, Write, Writes, announce_handover, await_closing, ensure_closable, reserved_source,
-};
+use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
 /// How much of the log a handover reads, before it asks the leader instead.
@@ -69,7 +67,6 @@ pub async fn list(
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn close(
-    State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
@@ -89,15 +86,7 @@ pub async fn close(
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
         }
     };
-    if !caller.is_feed {
-        cluster.ensure_running()?;
-        ensure_closable(&cluster).await?;
-    }
-    let logged = change_source(&writes, &caller, intent, change).await?;
-    if !caller.is_feed {
-        await_closing(&cluster, logged.position).await;
-    }
-    Ok(logged)
+    change_source(&writes, &caller, intent, change).await
 }
 
 /// Get ids that nothing else has had

@@ -10,17 +10,17 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{
-    BatchAcknowledgement, CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, MarkReason, PartOfImport, StoredChunk,
+    BatchAcknowledgement, CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, ImportedRule, MarkReason, PartOfImport,
+    StoredChunk,
 };
 use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::leap::CallTimes;
-use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source, Time};
+use tidewater_model::{Batch, BulkChunk, ClusterId, Imported, Inserts, Position, Record, Source, Time};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::EndCounts;
-use tidewater_protocol::record_id::RecordId;
-use tidewater_protocol::sources::Intent;
+use tidewater_protocol::sources::{Intent, Tally};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
@@ -36,16 +36,18 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, UnloggedChunks, Write, Writes, dating, ensure_timely};
+use crate::writes::{Kind, Logged, UnloggedChunks, Write, Writes, dating, ensure_timely};
 
 /// How many slices of time a chunk's record counts its rows in. That is over fifty windows, in a few tens of KB.
 const CHUNK_SLICES_MAX: usize = 4096;
 
 /// Write a batch of updates
 ///
-/// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once.
+/// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once, and
+/// `repeats` counts those that had been used. A new call within the span of an imported file gets 409, unless `imported`
+/// says what is to become of it.
 /// The role `analyst` may send flags, and only `writer` may insert or expire.
-#[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason),
+#[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason, ImportedRule),
     request_body(
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`, \
             which `,duration,kind,answered,imei,cell` may follow.",
@@ -59,9 +61,10 @@ pub async fn updates(
     State(security): State<Arc<Security>>,
     (State(pins), State(numbering)): (State<Arc<Pins>>, State<Arc<Numbering>>),
     Extension(caller): Extension<Caller>,
-    (Query(PartOfImport { import, trust_times }), Query(MarkReason { reason })): (
+    (Query(PartOfImport { import, trust_times }), Query(MarkReason { reason }), Query(ImportedRule { imported })): (
         Query<PartOfImport>,
         Query<MarkReason>,
+        Query<ImportedRule>,
     ),
     headers: HeaderMap,
     body: Upload,
@@ -69,7 +72,7 @@ pub async fn updates(
     let body = body.receive(BATCH_BODY).await?;
     let (parse, clock, bytes) =
         (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
-    let token = caller.name.clone();
+    let (token, is_feed) = (caller.name.clone(), caller.is_feed);
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let now = security.audit().now();
     let shared = (Arc::clone(&cluster), Arc::clone(&writes));
@@ -80,7 +83,8 @@ pub async fn updates(
         if !batch.fields.is_empty() {
             clock.ensure_window()?;
         }
-        let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
+        batch.imported = batch.based_on.is_none().then_some(imported);
+        let intent = intent_of(&batch, token.as_deref(), is_feed)?;
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), now)));
         let dating = dating(&cluster, clock, trust_times);
@@ -97,20 +101,31 @@ pub async fn updates(
     dates.admit(&cluster, write.intent()).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
-    let skipped = admitted.skipped();
     let mut awaited = None;
     if let Some(marks) = marks {
         let after = cluster.reader(START_WAIT).await?.control().read(|state| state.declared().cutoff);
         awaited = Some(security.audit().record_marks(&caller, marks, admitted.record(), after).await?);
     }
     security.audit().count_expiries(&caller, demand.expiries);
-    let record @ RecordId { position, .. } = admitted.append_named().await?;
+    let Logged { record, tally } = admitted.append_and_tally().await?;
+    let position = record.position;
     if let Some(marks) = awaited {
         marks.logged_at(position);
     }
     writes.note_late(dates.late);
     let (late, early) = (dates.late, dates.count_early(&cluster, position).await);
-    Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early, skipped })))
+    Ok((anchored::header_of(record), Json(BatchAcknowledgement { late, early, ..acknowledgement(position, tally) })))
+}
+
+fn intent_of(batch: &Batch, token: Option<&str>, is_feed: bool) -> Result<Intent, Refusal> {
+    let rule = "only a feed may close ids with a batch, and only those of its marks; use /v1/sources/close";
+    let intent = Intent::of_batch(token, batch).filter(|_| is_feed || batch.closings.is_empty());
+    intent.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, rule))
+}
+
+fn acknowledgement(position: Position, Tally { repeats, has_closed_ids, imported }: Tally) -> BatchAcknowledgement {
+    let skipped = if has_closed_ids { repeats } else { 0 };
+    BatchAcknowledgement { position, repeats, skipped, imported, ..BatchAcknowledgement::default() }
 }
 
 /// The id of a chunk's first row. The other rows count up from it.
@@ -159,7 +174,7 @@ pub async fn store_chunk(
 /// Log a stored chunk
 ///
 /// This applies those of its rows whose ids are new. Workers read them from the store, and the log keeps a copy.
-#[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport), request_body = StoredChunk,
+#[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport, ImportedRule), request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = BatchAcknowledgement)),
 )]
 pub async fn log_chunk(
@@ -167,10 +182,16 @@ pub async fn log_chunk(
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     Query(PartOfImport { import, trust_times }): Query<PartOfImport>,
+    Query(ImportedRule { imported }): Query<ImportedRule>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<BatchAcknowledgement>, Refusal> {
     let stored: StoredChunk = body.json(&headers).await?;
+    if imported == Imported::Skip {
+        return Err(Refusal::malformed(
+            "no call of a chunk can be skipped; send its rows to /v1/updates?imported=skip",
+        ));
+    }
     let _permit = writes.begin_chunk_check().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
     let writer = cluster.writer(START_WAIT).await?;
@@ -180,8 +201,9 @@ pub async fn log_chunk(
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
     let (copy, window) = (object.clone(), cluster.window());
-    let (chunk, ends, call_records, times) =
+    let (mut chunk, ends, call_records, times) =
         offload(move || describe(chunk, &object, clock, sketch_key, window)).await??;
+    chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));
     let dating = dating(&cluster, clock, true);
     writes.take_census().await?;
     if let Some((times, dating)) = times.zip(dating).filter(|_| !trust_times) {
@@ -193,9 +215,8 @@ pub async fn log_chunk(
     let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
-    let skipped = admitted.skipped();
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
-    let position = admitted.with_piece(last_piece).append().await?;
+    let Logged { record, tally } = admitted.with_piece(last_piece).append_and_tally().await?;
     let settling = async {
         if !in_time(writer.is_chunk_kept(&chunk)).await? {
             return Err(Refusal::unavailable("the chunk was stored too long ago"));
@@ -203,7 +224,7 @@ pub async fn log_chunk(
         UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await
     };
     settling.await.map_err(Refusal::in_doubt)?;
-    Ok(Json(BatchAcknowledgement { position, late: 0, early: 0, skipped }))
+    Ok(Json(acknowledgement(record.position, tally)))
 }
 
 /// Looks for a stored chunk in the generations that are open.
@@ -234,6 +255,7 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
         sketch: Vec::new(),
         slices: BTreeMap::new(),
         earliest: 0,
+        imported: None,
     }
 }
 

@@ -192,16 +192,6 @@ pub fn budgets(reader: &Reader) -> Result<SourceBudgets, Refusal> {
     budgets.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
 }
 
-/// Fails for a write that has been logged at this position and yields to feeds, if one may have announced itself first.
-pub async fn ensure_unfed(intent: Intent, reader: &Reader, position: Position) -> Result<(), Refusal> {
-    match reader.judge(intent, budgets(reader)?, position, LEADER_LIMIT).await {
-        Ok(Verdict::Fed(_)) | Err(_) => {
-            Err(Refusal::unavailable("a feed may have taken a source while this write was on its way; try again"))
-        }
-        Ok(_) => Ok(()),
-    }
-}
-
 /// Asks the leader, at the caller's expense.
 async fn judge(
     caller: &Caller,
@@ -215,7 +205,7 @@ async fn judge(
     verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
 }
 
-pub async fn charge_for_judging(caller: &Caller, intent: &Intent) {
+async fn charge_for_judging(caller: &Caller, intent: &Intent) {
     let cost = intent.sources().map(|(_, runs)| JUDGED_SOURCE_COST + JUDGED_RUN_COST * runs as u32).sum();
     caller.account.uploads.admit(cost).await;
 }

@@ -66,7 +66,10 @@ impl Count {
 
 fn note_ids(ids: &mut Sources, position: Position, record: Record) {
     match record {
-        Record::Batch(batch) => batch.runs().for_each(|(source, seqs, _)| drop(ids.admit(source, seqs))),
+        Record::Batch(batch) => {
+            batch.runs().for_each(|(source, seqs, _)| drop(ids.admit(source, seqs)));
+            batch.closings.into_iter().for_each(|closing| ids.apply(position, closing));
+        }
         Record::Bulk(chunk) if chunk.rows > 0 => {
             drop(ids.admit(&chunk.source, chunk.seq..=chunk.seq + (chunk.rows - 1)))
         }

@@ -7,7 +7,6 @@
 mod admission;
 mod bookings;
 mod census;
-mod closed_ids;
 mod dating;
 mod declared;
 mod grants;
@@ -33,7 +32,7 @@ use bytes::Bytes;
 use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::chunk_copy;
-use tidewater_frontend::{Reader, Writer};
+use tidewater_frontend::Writer;
 use tidewater_model::{
     Attributed, BATCH_UPDATES_MAX, Batch, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
@@ -42,13 +41,11 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
-use tidewater_protocol::sources::Intent;
+use tidewater_protocol::sources::{Intent, Tally};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
-use self::closed_ids::ClosedIds;
-pub use self::closed_ids::{await_closing, ensure_closable};
 pub use self::dating::{BatchDates, dating, ensure_timely, stream_counts};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
@@ -130,9 +127,14 @@ pub struct Admitted<'a> {
     reservation: Option<Reservation<'a>>,
     /// As of which its sources were its token's.
     horizon: Option<Position>,
-    /// Its ids, if a feed may take their sources first.
-    yielding: Option<Intent>,
-    skipped: u64,
+    /// Whether its writer is to be told what has become of it. An order is not, since it must work while nothing else does.
+    has_outcome: bool,
+}
+
+/// A write that is durable, and has had its effect.
+pub struct Logged {
+    pub record: RecordId,
+    pub tally: Tally,
 }
 
 impl Admitted<'_> {
@@ -143,30 +145,30 @@ impl Admitted<'_> {
         Self { record: piece.encode_after(record), ..self }
     }
 
-    /// How many of its updates are known to have no effect, because their ids are closed or used.
-    pub fn skipped(&self) -> u64 {
-        self.skipped
-    }
-
     /// What will be logged.
     pub fn record(&self) -> &[u8] {
         &self.record
     }
 
-    /// The same as [`append`](Self::append), for a writer that is told what its record is known by.
-    pub async fn append_named(self) -> Result<RecordId, Refusal> {
-        let record = self.record.clone();
-        Ok(RecordId::new(self.append().await?, &record))
+    /// Logs it. It is durable when this returns, and neither a handover, a feed nor a span has made it void. After a 503 it
+    /// may have had its effect all the same.
+    pub async fn append(self) -> Result<Position, Refusal> {
+        Ok(self.append_and_tally().await?.record.position)
     }
 
-    /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
-    /// After a failure it may be in the log all the same.
-    pub async fn append(self) -> Result<Position, Refusal> {
-        self.append_and_confirm().await.map_err(Refusal::in_doubt)
+    /// The same, for a writer that is told what its record is known by, and what has become of its updates.
+    pub async fn append_and_tally(self) -> Result<Logged, Refusal> {
+        let (cluster, bytes, has_outcome) = (&self.writes.cluster, self.record.clone(), self.has_outcome);
+        let record = RecordId::new(self.append_and_confirm().await.map_err(Refusal::in_doubt)?, &bytes);
+        if !has_outcome {
+            return Ok(Logged { record, tally: Tally::default() });
+        }
+        let outcome = cluster.outcomes().await?.of(record).await.map_err(|why| Refusal::from(why).in_doubt())?;
+        Ok(Logged { record, tally: outcome? })
     }
 
     async fn append_and_confirm(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation, horizon, yielding, .. } = self;
+        let Self { writes, kind, record, updates, reservation, horizon, .. } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -179,9 +181,6 @@ impl Admitted<'_> {
         if let Some(horizon) = horizon {
             let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
             writes.grants.ensure_still(horizon, position, reader, log).await?;
-        }
-        if let Some(intent) = yielding {
-            grants::ensure_unfed(intent, writes.cluster.reader(START_WAIT).await?, position).await?;
         }
         Ok(position)
     }
@@ -197,7 +196,6 @@ pub struct Writes {
     chunk_checks: Semaphore,
     admission: Mutex<Admission>,
     grants: SourceGrants,
-    closed_ids: ClosedIds,
     declarations: Declarations,
     room: MemoryAdmission,
     late_calls: LateCalls,
@@ -220,7 +218,6 @@ impl Writes {
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
             grants: SourceGrants::default(),
-            closed_ids: ClosedIds::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
             late_calls: LateCalls::default(),
@@ -277,12 +274,10 @@ impl Writes {
             }
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
-        let skipped =
-            if demand.updates > 0 { self.closed_ids.count_skipped(&self.cluster, caller, &intent).await? } else { 0 };
+        self.cluster.outcomes().await?.await_current().await?;
         spend_allowance(caller, &record)?;
-        let yielding = intent.may_meet_a_feed().then_some(intent);
-        let record = if yielding.is_some() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding, skipped })
+        let record = if intent.may_meet_a_feed() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, has_outcome: true })
     }
 
     /// Has the store keep an admitted chunk, and logs all of any copy but the last piece, which is returned.
@@ -340,8 +335,7 @@ impl Writes {
             updates: 0,
             reservation,
             horizon: None,
-            yielding: None,
-            skipped: 0,
+            has_outcome: false,
         })
     }
 
@@ -375,11 +369,6 @@ impl Writes {
         }
     }
 
-    /// Keeps track of which ids are closed.
-    pub async fn keep_listing_closed_ids(&self, reader: &Reader) -> Infallible {
-        self.closed_ids.keep_listing(reader).await
-    }
-
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {
         Admitted {
             writes: self,
@@ -388,8 +377,7 @@ impl Writes {
             updates: 0,
             reservation: None,
             horizon: None,
-            yielding: None,
-            skipped: 0,
+            has_outcome: false,
         }
         .append()
         .await

@@ -1,4 +1,4 @@
-//! The ids that were closed before any update had used them, by which a gateway knows that a write may have no effect.
+//! The ids that were closed before any update had used them, so that a writer can be told why an update had no effect.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,6 +9,7 @@ use tidewater_model::{Position, Source};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ClosedIds {
     by_source: BTreeMap<Source, Unused>,
+    /// Part of the layout of checkpoints, and read by nothing.
     changed_at: Position,
 }
 
@@ -39,10 +40,6 @@ impl ClosedIds {
 
     pub(super) fn of(&self, source: &Source) -> Option<Unused> {
         self.by_source.get(source).copied()
-    }
-
-    pub(super) fn changed_at(&self) -> Position {
-        self.changed_at
     }
 }
 

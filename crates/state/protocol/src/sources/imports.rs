@@ -124,9 +124,19 @@ impl Imports {
         Some(file)
     }
 
+    /// What the file of this source was last called.
+    pub fn name_of(&self, source: &Source) -> String {
+        self.files.get(source).map_or_else(|| source.to_string(), |file| file.name.clone())
+    }
+
     /// Whether a source brings the rows of a known file. Its name does not show that, since any writer may choose it.
     pub fn brings_a_file(&self, source: &Source) -> bool {
         KnownFile::source_of_file(source).is_some_and(|source| self.files.contains_key(&source))
+    }
+
+    /// The sources of all files.
+    pub fn known(&self) -> impl Iterator<Item = &Source> {
+        self.files.keys()
     }
 
     /// The sources of the files that have a claim.

@@ -8,15 +8,17 @@ mod feeds;
 mod imports;
 mod losses;
 mod name;
+mod outcome;
 mod owner_history;
 mod recent;
 mod sealed;
 mod seen;
 mod skipped_marks;
 mod spent;
-mod streamed;
+mod supply;
 #[cfg(test)]
 mod tests;
+mod times;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,12 +37,14 @@ use self::feeds::{
 pub use self::imports::{Imports, OpenImport};
 pub use self::losses::Losses;
 use self::name::Name;
+pub use self::outcome::{Outcome, SourcesCopy, Tally, Void, is_among};
 use self::owner_history::OwnerHistory;
 use self::recent::RecentTimes;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
-use self::streamed::StreamedTimes;
+pub use self::supply::Supply;
+use self::times::Times;
 pub use self::verdict::{Intent, Repeats, Verdict};
 
 /// A reservation looks at no more of its token's reserved sources than this, since a writer can make any number of them.
@@ -88,8 +92,6 @@ pub struct SourceFigures {
     pub over_budget: Vec<Source>,
     /// The tokens that have passed theirs. `None` stands for all writers without one.
     pub tokens_over_budget: Vec<Option<Arc<str>>>,
-    /// The position at which unused ids were last closed, those of feeds apart. It is 0 if none ever was.
-    pub last_closing: Position,
 }
 
 /// One source.
@@ -169,6 +171,8 @@ pub struct Sources {
     losses: Losses,
     #[serde(skip)]
     appendix: Appendix,
+    #[serde(skip)]
+    supply: Supply,
     /// See [`Overlap`] for these two. They decide nothing that is applied, so a checkpoint's position can stand in.
     #[serde(skip)]
     recent: RecentTimes,
@@ -180,7 +184,8 @@ pub struct Sources {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Appendix {
     closed: ClosedIds,
-    streamed: StreamedTimes,
+    /// The times of the calls that streams sent before there were spans. Gateways keep files out of these too.
+    streamed: Times,
     spent: SpentSources,
 }
 
@@ -312,15 +317,28 @@ impl Sources {
             }
             SourceChange::EndImport { began } => self.imports.end(began),
             SourceChange::Files { based_on, files } => {
-                files.iter().for_each(|(source, _)| self.give(source, None));
                 for (source, file) in files.iter().filter(|_| self.imports.is_unchanged_since(based_on)) {
-                    if let Some((old, new)) = self.imports.claim(source).zip(file.claim.as_ref()) {
-                        self.losses.note_claim(source, old, new);
-                    }
+                    self.supply.replace(source, file.index.map(|index| [index.earliest, index.latest]));
                 }
-                self.imports.note_files(position, based_on, files);
+                self.note_files(position, based_on, files);
+            }
+            SourceChange::FilesWithSpans { based_on, files, spans } => {
+                for (source, span) in spans.iter().filter(|_| self.imports.is_unchanged_since(based_on)) {
+                    self.supply.widen(source, *span);
+                }
+                self.note_files(position, based_on, files);
             }
         }
+    }
+
+    fn note_files(&mut self, position: Position, based_on: Position, files: Vec<(Source, KnownFile)>) {
+        files.iter().for_each(|(source, _)| self.give(source, None));
+        for (source, file) in files.iter().filter(|_| self.imports.is_unchanged_since(based_on)) {
+            if let Some((old, new)) = self.imports.claim(source).zip(file.claim.as_ref()) {
+                self.losses.note_claim(source, old, new);
+            }
+        }
+        self.imports.note_files(position, based_on, files);
     }
 
     fn close(&mut self, position: Position, source: &Source, runs: impl IntoIterator<Item = RangeInclusive<u64>>) {
@@ -358,18 +376,27 @@ impl Sources {
         }
     }
 
-    /// Takes note of calls from no file, which are dated from `first` to `last`.
-    #[inline]
-    pub fn note_streamed(&mut self, position: Position, first: Time, last: Time) {
-        self.recent.add(position, first, last);
-        self.appendix.streamed.add(first, last);
+    /// Who has supplied each second of call time.
+    pub fn supply(&self) -> &Supply {
+        &self.supply
+    }
+
+    /// The spans in which streams may have calls, in order, those from before there were spans included.
+    pub fn streamed(&self) -> Vec<[Time; 2]> {
+        self.streamed_times().spans().into()
+    }
+
+    fn streamed_times(&self) -> Times {
+        let mut all = self.appendix.streamed.clone();
+        self.supply.streamed().iter().for_each(|span| all.add(*span));
+        all
     }
 
     /// What importers and feeds need, so that neither brings a call of the other's.
     pub fn overlap(&self) -> Overlap {
         Overlap {
             files_changed_at: self.imports.files_changed_at(),
-            streamed: self.appendix.streamed.spans().into(),
+            streamed: self.streamed(),
             recent_after: self.recent.after(),
             recent: self.recent.spans().collect(),
             outdated_at: self.outdated_at,
@@ -419,10 +446,16 @@ impl Sources {
         &self.appendix
     }
 
-    /// Takes both in again, from a checkpoint at this position.
-    pub fn restore(&mut self, position: Position, losses: Losses, appendix: Appendix) {
+    /// Takes these in again, from a checkpoint at this position. One from before there were spans has no `supply`, and
+    /// its files get the spans that [their records](SourceChange::Files) give them.
+    pub fn restore(&mut self, position: Position, losses: Losses, appendix: Appendix, supply: Option<Supply>) {
         (self.recent, self.outdated_at) = (RecentTimes::starting_after(position), position);
         (self.losses, self.appendix) = (losses, appendix);
+        self.supply = supply.unwrap_or_else(|| {
+            let mut supply = Supply::default();
+            self.imports.indexed().for_each(|(source, index)| supply.widen(source, [index.earliest, index.latest]));
+            supply
+        });
     }
 
     fn seen_of(&self, source: Option<Source>) -> &Seen {
@@ -447,7 +480,6 @@ impl Sources {
         let runs = intent.runs().iter().flat_map(|(source, runs)| runs.iter().map(move |run| (source, run)));
         Repeats {
             count: runs.map(|(source, run)| count_ids(&self.repeats_among(source, run))).fold(0, u64::saturating_add),
-            closed_through: intent.runs().keys().map(|it| self.appendix.closed.of(it).map(|it| it.through)).collect(),
         }
     }
 
@@ -465,7 +497,6 @@ impl Sources {
             handovers: self.handovers,
             over_budget: over_budget.cloned().collect(),
             tokens_over_budget: tokens_over_budget.collect(),
-            last_closing: self.appendix.closed.changed_at(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::Source;
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Source, SourceChange};
 
 use super::SourceBudgets;
 use super::closed::count_ids;
@@ -36,8 +36,6 @@ pub(super) struct Closing {
 pub struct Repeats {
     /// How many have been used or closed.
     pub count: u64,
-    /// For each source in order, an id above which none was closed unused, if any was.
-    pub closed_through: Vec<Option<u64>>,
 }
 
 /// What the leader says to an [`Intent`].
@@ -71,6 +69,30 @@ impl Intent {
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
         Self { runs: runs.collect(), ..Self::without_ids(token, []) }
+    }
+
+    /// Of a batch's updates and closings. `None` if it closes over twice as many runs as a batch may have updates, or the ids of a
+    /// partition, which are held against the marks that the log has [before them](Verdict::Unread).
+    pub fn of_batch(token: Option<&str>, batch: &Batch) -> Option<Self> {
+        let mut closed = Vec::new();
+        for closing in &batch.closings {
+            match closing {
+                SourceChange::CloseRuns { source, runs } => {
+                    closed.extend(runs.iter().filter(|run| !run.is_empty()).map(|run| (source, run.clone())));
+                }
+                SourceChange::Close { source, below } => closed.extend(below.checked_sub(1).map(|it| (source, 0..=it))),
+                _ => return None,
+            }
+        }
+        let sources = || batch.closings.iter().flat_map(SourceChange::sources);
+        if closed.len().max(batch.closings.len()) > 2 * BATCH_UPDATES_MAX
+            || sources().any(|it| topic_of_partition(it).is_some())
+        {
+            return None;
+        }
+        let mut intent = Self::new(token, batch.runs().map(|(source, seqs, _)| (source, seqs)).chain(closed));
+        sources().for_each(|source| _ = intent.runs.entry(source.clone()).or_default());
+        Some(intent)
     }
 
     /// Of something that only a source's owner may do, and that opens no gap.
@@ -109,12 +131,6 @@ impl Intent {
     /// How many different ids it has.
     pub fn id_count(&self) -> u64 {
         count_ids(self.runs.values().flatten())
-    }
-
-    /// How many of its ids in this source are at most `last`.
-    pub fn count_through(&self, source: &Source, last: u64) -> u64 {
-        let runs = self.runs.get(source).into_iter().flatten().filter(|run| *run.start() <= last);
-        count_ids(&Vec::from_iter(runs.map(|run| *run.start()..=last.min(*run.end()))))
     }
 
     /// Each source, with its lowest id if it has any.

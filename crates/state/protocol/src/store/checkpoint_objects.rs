@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tidewater_model::format::{Format, FormatError, append, take};
 
 /// The envelope.
-pub const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 9 };
+pub const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 10 };
 /// Earlier builds' objects differ only in the sequencer, whose reader takes them all.
-const RELEASED_OBJECTS: [Format; 2] = [OBJECT.at_version(7), OBJECT.at_version(8)];
+const RELEASED_OBJECTS: [Format; 3] = [OBJECT.at_version(7), OBJECT.at_version(8), OBJECT.at_version(9)];
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 

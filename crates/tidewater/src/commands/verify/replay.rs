@@ -100,6 +100,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         sequencer.announced_feeds().for_each(|mark| graph.note_feed(mark));
         graph.note_claims(sequencer.claims());
         sequencer.indexed_files().for_each(|(source, index)| graph.note_index(source, index));
+        graph.note_spans(sequencer.known_files(), sequencer.supply().files(), sequencer.supply().streamed());
         portable::contents(&checkpoint, &objects, window, |saved| match saved {
             Saved::Change(change) => graph.change(change),
             Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),

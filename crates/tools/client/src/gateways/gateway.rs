@@ -123,6 +123,7 @@ impl Gateway {
             superstep: None,
             cutoff: None,
             cleared: false,
+            conflict: None,
         });
         Err(Failure { error: Error::Refused(Box::new(problem)), retry_after: retry_after.map(Duration::from_secs) })
     }

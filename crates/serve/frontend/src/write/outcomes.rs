@@ -1,0 +1,191 @@
+//! What has become of each record that a gateway has logged: which of its ids were repeats, and whether a span voided it.
+//!
+//! That depends on every record before it, through whichever gateway. The leader knows, but only at its next superstep,
+//! and writes must go on while it is down. So a gateway takes a copy of the leader's [`Sources`] once, and from then on
+//! follows the log with it. It reads a record while the witnesses read and sync that, so an acknowledgement is no later.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tidewater_cluster::control::Control;
+use tidewater_host::{Entry, RETRY_PAUSE, Task, Watched, race};
+use tidewater_model::Position;
+use tidewater_protocol::control::{ControlState, Skips};
+use tidewater_protocol::record_id::RecordId;
+use tidewater_protocol::sources::{Outcome, Sources, Tally};
+
+use crate::Reader;
+use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, WAIT};
+
+/// A gateway cannot say what becomes of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this gateway cannot yet tell which ids are used, since neither the update log nor the workers say; try again")]
+pub struct OutcomeUnknown;
+
+/// Follows the update log for as long as it is held.
+pub struct Outcomes {
+    control: Control,
+    known: Arc<Watched<Known>>,
+    _task: Task,
+}
+
+#[derive(Default)]
+struct Known {
+    position: Position,
+    sources: Sources,
+    /// The last records up to `position`, each with its checksum, and its outcome unless all of it simply applied.
+    recent: VecDeque<(u64, Option<Box<Outcome>>)>,
+    /// Whether the log has been found to have other records than were read.
+    is_refuted: bool,
+}
+
+/// All that the control log says which changes the meaning of the update log's positions.
+#[derive(PartialEq, Eq)]
+struct History {
+    restored_cutoff: Position,
+    skips: usize,
+    losses_accepted: usize,
+    has_lost_writes: bool,
+}
+
+impl History {
+    fn of(state: &ControlState) -> Self {
+        Self {
+            restored_cutoff: state.restored_cutoff(),
+            skips: state.skipped().len(),
+            losses_accepted: state.lost_writes().accepted_count(),
+            has_lost_writes: state.lost_writes().halt().is_some(),
+        }
+    }
+}
+
+impl Outcomes {
+    /// Starts to follow the log of this reader's cluster.
+    pub fn follow(reader: &Reader) -> Self {
+        let (control, known) = (reader.control().clone(), Arc::<Watched<Known>>::default());
+        let follower = Follower { reader: reader.clone(), known: Arc::clone(&known) };
+        let _task = Task::spawn(&*control.host().runtime, async move { match follower.run().await {} });
+        Self { control, known, _task }
+    }
+
+    /// Waits until the log has been followed as far as any superstep has. A record that is logged before that might be
+    /// passed over for the leader's copy, and would have no outcome.
+    pub async fn await_current(&self) -> Result<(), OutcomeUnknown> {
+        self.look(self.control.read(|state| state.declared().cutoff), |_| ()).await.map(drop)
+    }
+
+    /// Looks at the sources as of this position or a later one, which is returned too.
+    pub async fn look<T>(
+        &self,
+        position: Position,
+        look: impl Fn(&Sources) -> T,
+    ) -> Result<(Position, T), OutcomeUnknown> {
+        self.once_at(position, |known| (known.position, look(&known.sources))).await
+    }
+
+    /// What has become of a record that has just been acknowledged.
+    pub async fn of(&self, record: RecordId) -> Result<Outcome, OutcomeUnknown> {
+        let recall = |known: &mut Known| {
+            let index = known.recent.len().checked_sub(1 + usize::try_from(known.position - record.position).ok()?)?;
+            Some(known.recent[index].clone())
+        };
+        let (checksum, outcome) = self.once_at(record.position, recall).await?.ok_or(OutcomeUnknown)?;
+        if checksum != record.checksum {
+            self.known.update(|known| known.is_refuted = true);
+            return Err(OutcomeUnknown);
+        }
+        Ok(outcome.map_or(Ok(Tally::default()), |outcome| *outcome))
+    }
+
+    async fn once_at<T>(&self, position: Position, look: impl Fn(&mut Known) -> T) -> Result<T, OutcomeUnknown> {
+        let look = |known: &mut Known| (known.position >= position && !known.is_refuted).then(|| look(known));
+        if let Some(seen) = self.known.with(&look) {
+            return Ok(seen);
+        }
+        self.control.host().runtime.within(WAIT, self.known.until(look)).await.ok_or(OutcomeUnknown)
+    }
+}
+
+struct Follower {
+    reader: Reader,
+    known: Arc<Watched<Known>>,
+}
+
+impl Follower {
+    async fn run(&self) -> Infallible {
+        let control = self.reader.control();
+        loop {
+            let (history, skips) = control.read(|state| (History::of(state), Skips::of(state)));
+            self.known.update(|known| *known = Known::default());
+            let rewriting = control.until(|state| (History::of(state) != history).then_some(()));
+            let refuting = self.known.until(|known| known.is_refuted.then_some(Ok(())));
+            if race(race(rewriting, refuting), self.keep_up(&skips).map(|never| match never {})).await.is_err() {
+                // The control log remembers its failure, and the gateway ends on it.
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// It begins at the log's start, so that a young cluster needs no leader.
+    async fn keep_up(&self, skips: &Skips) -> Infallible {
+        let mut overdue = self.declared();
+        loop {
+            let reading = self.read_on(skips).map(|never| match never {});
+            let (position, sources) = race(reading, self.await_later_copy(overdue)).await;
+            self.known.update(|known| *known = Known { position, sources, ..Known::default() });
+            overdue = 0;
+        }
+    }
+
+    async fn read_on(&self, skips: &Skips) -> Infallible {
+        let host = self.reader.control().host();
+        loop {
+            let mut log = host.updates.read_after(self.position());
+            while let Ok(entry) = log.next().await
+                && entry.position == self.position() + 1
+            {
+                self.take_in(&entry, skips);
+            }
+            host.runtime.sleep(LAG_MAX).await;
+        }
+    }
+
+    fn take_in(&self, entry: &Entry, skips: &Skips) {
+        let (record, logged) = (RecordId::new(entry.position, &entry.payload), skips.decode(entry));
+        self.known.update(|known| {
+            // The cluster halts at a record that cannot be read, and goes on only without it.
+            let outcome = logged.ok().map(|logged| known.sources.take_in(record.position, logged));
+            if known.recent.len() == KEPT_MAX {
+                known.recent.pop_front();
+            }
+            known.recent.push_back((record.checksum, outcome.filter(|it| *it != Ok(Tally::default())).map(Box::new)));
+            known.position = record.position;
+        });
+    }
+
+    /// Returns a leader's copy, if the log is not read up to `overdue`, or later falls behind the supersteps. It may be
+    /// long, trimmed or damaged.
+    async fn await_later_copy(&self, mut overdue: Position) -> (Position, Sources) {
+        let runtime = &self.reader.control().host().runtime;
+        loop {
+            while self.position() < overdue {
+                match self.reader.copy_sources(LAG_MAX).await {
+                    Ok((position, sources)) if self.position() < overdue.min(position) => return (position, sources),
+                    _ => runtime.sleep(RETRY_PAUSE).await,
+                }
+            }
+            overdue = self.declared();
+            runtime.sleep(LAG_MAX).await;
+        }
+    }
+
+    fn position(&self) -> Position {
+        self.known.with(|known| known.position)
+    }
+
+    fn declared(&self) -> Position {
+        self.reader.control().read(|state| state.declared().cutoff)
+    }
+}
