@@ -139,18 +139,21 @@ impl Graph {
         streamed.iter().for_each(|span| spans.stream(*span));
     }
 
-    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out, or an import has outdated it,
-    /// or it meets a span.
-    pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
-        let Attributed { record, token, yields_to_feeds, dating } = attributed;
-        if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
+    /// Whether a record would have no effect if it came next: a handover or a feed has shut its writer out, an import has
+    /// outdated it, or it meets a span.
+    pub fn is_void(&self, Attributed { record, token, yields_to_feeds, .. }: &Attributed) -> bool {
+        token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
             || (*yields_to_feeds && self.ids.meets_a_feed(record))
             || self.ids.is_outdated(record)
             || self.ids.meets_a_span(record)
-        {
+    }
+
+    /// [Applies](Self::apply) a record, unless it is [void](Self::is_void).
+    pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
+        if self.is_void(attributed) {
             self.position += 1;
         } else {
-            self.apply_dated(record, *dating, chunk_rows);
+            self.apply_dated(&attributed.record, attributed.dating, chunk_rows);
         }
     }
 

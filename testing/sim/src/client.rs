@@ -9,6 +9,7 @@ use tidewater_frontend::{Answer, Frontend, ReadError, Reader, Wanted};
 use tidewater_host::{Host, Store};
 use tidewater_model::{BulkChunk, Dating, Position, Record, VertexId};
 use tidewater_protocol::control::{Orders, SkipError};
+use tidewater_protocol::record_id::RecordId;
 
 use crate::cluster::Cluster;
 use crate::history::{Acknowledgement, Export, Read, Seen};
@@ -18,6 +19,7 @@ use crate::world::Process;
 /// The number of the node from which an operator gives orders.
 const OPERATOR: usize = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
+const OUTCOME_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Question {
@@ -53,7 +55,15 @@ pub(crate) async fn write_dated(
                 append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.frontend, write, dating).await
         {
             let position = acknowledgement.position;
+            let record = RecordId::new(position, &acknowledgement.payload);
             cluster.history.acknowledgements.lock().push(acknowledgement);
+            if let Some(outcomes) = gateway.outcomes {
+                // Without an outcome, a gateway answers 503.
+                let Some(Ok(outcome)) = cluster.world.within(OUTCOME_LIMIT, outcomes.of(record)).await else {
+                    continue;
+                };
+                cluster.history.outcomes.lock().push((position, outcome));
+            }
             return position;
         }
         cluster.world.sleep(RETRY_PAUSE).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig};
-use tidewater_frontend::{Frontend, Reader};
+use tidewater_frontend::{Frontend, Outcomes, Reader};
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
 use tidewater_programs::{Parameters, TriangleLimit};
@@ -60,6 +60,8 @@ pub(crate) struct Node {
     pub process: Option<Arc<Process>>,
     /// A gateway's, once it has connected.
     pub frontend: Option<Frontend>,
+    /// Likewise, in a cluster that has spans.
+    pub outcomes: Option<Arc<Outcomes>>,
 }
 
 pub(crate) struct Cluster {
@@ -110,6 +112,7 @@ impl Cluster {
             crack: Arc::default(),
             process: None,
             frontend: None,
+            outcomes: None,
         });
         nodes.len() - 1
     }
@@ -192,7 +195,7 @@ impl Cluster {
     pub(crate) fn crash(&self, number: usize) {
         let node = self.node(number);
         self.world.observer.count(HINDERED_COORDINATORS, node.role == Role::Coordinator);
-        self.nodes.lock()[number] = Node { process: None, frontend: None, ..node.clone() };
+        self.nodes.lock()[number] = Node { process: None, frontend: None, outcomes: None, ..node.clone() };
         node.process.inspect(|process| process.kill());
     }
 
@@ -273,7 +276,12 @@ impl Cluster {
         let cluster = Arc::clone(self);
         process.compute(async move {
             match Frontend::connect(host).await {
-                Ok(frontend) => cluster.nodes.lock()[number].frontend = Some(frontend),
+                Ok(frontend) => {
+                    let has_spans = cluster.setup.lock().has_spans;
+                    let outcomes = has_spans.then(|| Arc::new(Outcomes::follow(&frontend.reader)));
+                    let node = &mut cluster.nodes.lock()[number];
+                    (node.frontend, node.outcomes) = (Some(frontend), outcomes);
+                }
                 Err(error) => tracing::error!("a gateway has stopped: {error}"),
             }
         });

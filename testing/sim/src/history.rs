@@ -10,10 +10,13 @@ use tidewater_frontend::{Answer, Wanted};
 use tidewater_model::{Edge, Position, Rank, Superstep, VertexId};
 use tidewater_programs::{ProgramSpec, Row};
 use tidewater_protocol::results::{Crossings, Summary, VertexResult};
+use tidewater_protocol::sources::Outcome;
 
 #[derive(Default)]
 pub(crate) struct History {
     pub acknowledgements: Mutex<Vec<Acknowledgement>>,
+    /// What gateways have said of some of those records, by position.
+    pub outcomes: Mutex<Vec<(Position, Outcome)>>,
     /// In the order in which they were answered.
     pub reads: Mutex<Vec<Read>>,
     /// Its one feed of alerts, if it has followed any.

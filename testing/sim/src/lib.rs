@@ -28,6 +28,7 @@ mod poll;
 mod scenario;
 mod setup;
 mod shuffler;
+mod spans;
 mod stream;
 mod world;
 

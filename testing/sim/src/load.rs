@@ -33,7 +33,7 @@ impl Load {
     pub(crate) fn new(cluster: &Arc<Cluster>) -> Self {
         let setup = cluster.setup.lock();
         let mut stream = Stream::new(cluster.world.rng(), setup.shape, setup.settings.window);
-        stream.has_fields = setup.has_fields;
+        (stream.has_fields, stream.has_spans) = (setup.has_fields, setup.has_spans);
         Self { cluster: Arc::clone(cluster), stream: Mutex::new(stream), asks_for_full_runs: true.into() }
     }
 

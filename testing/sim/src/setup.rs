@@ -33,6 +33,8 @@ pub(crate) struct Setup {
     pub shape: Shape,
     /// Whether calls have fields.
     pub has_fields: bool,
+    /// Whether files take spans, and gateways say what has become of each write.
+    pub has_spans: bool,
     /// Whether lost workers are repaired in place. Without it, every loss tests a whole recovery.
     pub repairs: bool,
 }
@@ -64,6 +66,7 @@ impl Setup {
             is_shuffled,
             shape,
             has_fields: false,
+            has_spans: false,
             repairs: false,
         }
     }

@@ -10,7 +10,7 @@ use tidewater_model::{
 };
 use tidewater_reference::Snapshot;
 
-use crate::fields;
+use crate::{fields, spans};
 
 /// Degrees on both sides of where the fraud program, the lists and the engine each treat a vertex differently.
 const BUSY_DEGREES: [usize; 8] = [0, 1, 63, 64, 65, 66, 128, 130];
@@ -57,6 +57,8 @@ pub(crate) struct Stream {
     pub declares_imports: bool,
     /// Whether most calls have fields. Time then goes faster if the window is long, so that calls leave it.
     pub has_fields: bool,
+    /// Whether files take spans among its times.
+    pub has_spans: bool,
     rng: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -76,6 +78,7 @@ impl Stream {
             has_imports: true,
             declares_imports: false,
             has_fields: false,
+            has_spans: false,
             rng,
             shape,
             window,
@@ -109,6 +112,7 @@ impl Stream {
             }
         };
         let write = if self.has_fields { fields::add_to(write, &mut self.rng) } else { write };
+        let write = if self.has_spans { spans::add_to(write, self.time, &mut self.rng) } else { write };
         self.sent.push(write.clone());
         write
     }

@@ -190,6 +190,11 @@ fn a_replica_that_stays_down_stops_holding_the_log_back() {
 }
 
 #[test]
+fn writers_are_told_of_repeats_and_spans_through_storms() {
+    passes(Scenario::StormSpans, 40, &["void records told of", "repeats told of", "calls within spans"]);
+}
+
+#[test]
 fn placing_imports_through_storms_breaks_no_promise() {
     passes(
         Scenario::ImportStorm,

@@ -25,6 +25,21 @@ pub const BUGS: &[Bug] = &[
         replace: "Stored(Self { sources: Arc::default(), ..self.clone() }, ",
     },
     Bug {
+        name: "Files' spans are left out of the checkpoint",
+        caught_in: "storm-spans",
+        file: "crates/engine/worker/src/leader/sequencer.rs",
+        find: "Some(self.supply().clone())",
+        replace: "Some(Supply::default())",
+    },
+    Bug {
+        name: "A gateway tells a write's outcome before it has read the log that far",
+        caught_in: "storm-spans",
+        file: "crates/serve/frontend/src/write/outcomes.rs",
+        find: "let recall = |known: &mut Known| {",
+        replace: "if self.known.with(|known| known.position) < record.position { return Ok(Ok(Tally::default())); } \
+                  let recall = |known: &mut Known| {",
+    },
+    Bug {
         name: "A record is acknowledged before it is durable (in the simulator's own gateway)",
         caught_in: "storm",
         file: "testing/sim/src/client.rs",

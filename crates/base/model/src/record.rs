@@ -148,6 +148,18 @@ impl Record {
         }
     }
 
+    /// From its earliest call to its latest, if it is to be [refused](Imported::Refuse) for one within a file's span.
+    pub fn guarded_times(&self) -> Option<[Time; 2]> {
+        match self {
+            Self::Batch(batch) if batch.imported == Some(Imported::Refuse) => {
+                let times = batch.updates.iter().filter_map(|update| update.change.call_time());
+                times.map(|time| [time; 2]).reduce(|[first, last], [time, _]| [first.min(time), last.max(time)])
+            }
+            Self::Bulk(BulkChunk { imported: Some((Imported::Refuse, times)), .. }) => Some(*times),
+            _ => None,
+        }
+    }
+
     /// How many updates it brings.
     pub fn updates(&self) -> u64 {
         match self {

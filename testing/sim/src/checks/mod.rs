@@ -2,7 +2,7 @@
 
 pub(crate) mod feed;
 mod liveness;
-mod oracle;
+pub(crate) mod oracle;
 pub(crate) mod pieces;
 mod promises;
 mod replicas;

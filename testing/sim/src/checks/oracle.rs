@@ -47,24 +47,40 @@ impl Oracle {
 
     pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
         if cutoff > self.position {
-            for position in self.position + 1..=cutoff {
-                let logged = if self.skips.contains(&position) {
-                    Record::Omitted(Omission { reason: String::new(), may_lose_updates: true, is_accepted: true })
-                        .into()
-                } else {
-                    Attributed::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
-                };
-                let edges = match &logged.record {
-                    Record::Bulk(chunk) => {
-                        chunk.unpack(&self.objects[&chunk.digest.to_string()]).expect("and sound chunks")
-                    }
-                    _ => Inserts::default(),
-                };
-                self.graph.apply_attributed(&logged, &edges);
-            }
-            (self.position, self.truth) = (cutoff, Truth::of(&self.graph));
+            self.apply_through(cutoff);
+            self.truth = Truth::of(&self.graph);
         }
         &mut self.truth
+    }
+
+    /// How many of the updates at a later position are repeats, unless its record is void. This leaves the truth behind.
+    pub(crate) fn repeats_at(&mut self, position: Position) -> Option<u64> {
+        self.apply_through(position - 1);
+        let (is_void, before) = (self.graph.is_void(&self.logged_at(position)), self.graph.repeats());
+        self.apply_through(position);
+        (!is_void).then(|| self.graph.repeats() - before)
+    }
+
+    fn apply_through(&mut self, cutoff: Position) {
+        while self.position < cutoff {
+            self.position += 1;
+            let logged = self.logged_at(self.position);
+            let edges = match &logged.record {
+                Record::Bulk(chunk) => {
+                    chunk.unpack(&self.objects[&chunk.digest.to_string()]).expect("and sound chunks")
+                }
+                _ => Inserts::default(),
+            };
+            self.graph.apply_attributed(&logged, &edges);
+        }
+    }
+
+    fn logged_at(&self, position: Position) -> Attributed {
+        if self.skips.contains(&position) {
+            return Record::Omitted(Omission { reason: String::new(), may_lose_updates: true, is_accepted: true })
+                .into();
+        }
+        Attributed::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
     }
 }
 

@@ -202,6 +202,7 @@ fn setup() -> Setup {
     Setup {
         repairs: false,
         has_fields: false,
+        has_spans: false,
         coordinators: 2,
         are_coordinators_told: true,
         replicas: 1,

@@ -328,4 +328,6 @@ pub enum Scenario {
     FullWorkers,
     /// A machine sleeps, and wakes with steady clocks that have not counted the time
     SuspendedMachine,
+    /// A storm in which files take spans, and every writer is told what has become of its record
+    StormSpans,
 }

@@ -24,6 +24,7 @@ impl Scenario {
     fn setup(self, rng: &mut Rng) -> Setup {
         match self {
             Self::CalmFields => return fields::setup(Self::Calm.setup(rng), rng),
+            Self::StormSpans => return Setup { has_spans: true, ..Self::StormFields.setup(rng) },
             Self::StormFields => return fields::setup(Self::ImportStorm.setup(rng), rng),
             Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
             Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),

@@ -16,7 +16,7 @@ use crate::faults::{Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::{client, greed, operator};
+use crate::{client, greed, operator, spans};
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// From far below the failure timeout to beyond all the others.
@@ -65,6 +65,12 @@ pub(super) async fn run(load: &Load) -> Verdict {
 pub(super) async fn with_imports(load: &Load) -> Verdict {
     load.stream.lock().declares_imports = true;
     run(load).await
+}
+
+/// Files take spans too.
+pub(super) async fn with_spans(load: &Load) -> Verdict {
+    with_imports(load).await?;
+    spans::judge_outcomes(&load.cluster)
 }
 
 /// The writes that check a recovery would trickle into an open import, which may rightly hold results back for minutes.

@@ -41,7 +41,7 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
-use tidewater_protocol::sources::{Intent, Tally};
+use tidewater_protocol::sources::{Intent, Sources, Tally};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
@@ -78,6 +78,8 @@ pub struct Write {
     intent: Intent,
     reserved: ReservedUse,
     is_first_import: bool,
+    /// From its earliest call to its latest, if one within a file's span would make it void.
+    guarded_times: Option<[Time; 2]>,
 }
 
 impl Write {
@@ -96,6 +98,7 @@ impl Write {
             intent,
             reserved: ReservedUse::of(record),
             is_first_import: false,
+            guarded_times: record.guarded_times(),
         }
     }
 
@@ -243,7 +246,7 @@ impl Writes {
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
-        let Write { record, demand, sketch, mut intent, reserved, is_first_import } = write;
+        let Write { record, demand, sketch, mut intent, reserved, is_first_import, guarded_times } = write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
         reserved.ensure_not_ahead(&self.cluster).await?;
@@ -275,9 +278,28 @@ impl Writes {
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
         self.cluster.outcomes().await?.await_current().await?;
+        // A large import's rows lie within their own files' spans, and are too many to be read twice.
+        if let Some(times) = guarded_times.filter(|_| matches!(kind, Kind::Batch)) {
+            self.ensure_outside_spans(&record, times).await?;
+        }
         spend_allowance(caller, &record)?;
         let record = if intent.may_meet_a_feed() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
         Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, has_outcome: true })
+    }
+
+    /// Keeps a write that a file's span makes void out of the log, unless the file takes that span meanwhile.
+    async fn ensure_outside_spans(&self, record: &[u8], times: [Time; 2]) -> Result<(), Refusal> {
+        let outcomes = self.cluster.outcomes().await?;
+        if !outcomes.look(0, |sources| sources.supply().is_held(times)).await?.1 {
+            return Ok(());
+        }
+        let record = Record::decode(record).expect("this gateway has encoded it");
+        let judge = |sources: &Sources| sources.ensure_effect(&record, None, false);
+        if outcomes.look(0, judge).await?.1.is_ok() {
+            return Ok(());
+        }
+        // Its calls may be repeats of some that another gateway has just taken.
+        Ok(outcomes.look(self.cluster.confirmed_end().await?, judge).await?.1?)
     }
 
     /// Has the store keep an admitted chunk, and logs all of any copy but the last piece, which is returned.

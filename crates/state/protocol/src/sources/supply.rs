@@ -36,7 +36,7 @@ impl Supply {
 
     /// Whether a file holds any second of this span.
     #[inline]
-    pub(super) fn is_held(&self, span: [Time; 2]) -> bool {
+    pub fn is_held(&self, span: [Time; 2]) -> bool {
         self.held.within(span).is_some()
     }
 
