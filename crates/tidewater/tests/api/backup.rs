@@ -98,7 +98,10 @@ async fn a_download_of_the_log_outlasts_its_gateway() {
     const RECORDS: u64 = 200;
     let cluster = start(&["--workers", "1"]).await;
     let (client, self_calls) = (cluster.client(), vec![insert(u64::MAX, u64::MAX, 1, 0); BATCH_UPDATES_MAX]);
-    let batch = |number| Batch::numbered(Source::new("a").unwrap(), number << 20, self_calls.clone());
+    let batch = |number| Batch {
+        imported: Some(Imported::Refuse),
+        ..Batch::numbered(Source::new("a").unwrap(), number << 20, self_calls.clone())
+    };
     for position in 1..=RECORDS {
         assert_eq!(client.write(&batch(position)).await.unwrap(), position);
     }

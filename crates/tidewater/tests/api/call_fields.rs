@@ -66,7 +66,8 @@ async fn fields_count_once_and_alike_from_writes_and_files() {
             assert_eq!(reply.status, 200, "{}", reply.text());
         }
         for import in [&["import", "batches.csv"][..], &["import", "--bulk", "bulk.csv"]] {
-            assert_eq!(with_fields(import).unwrap().contains("none were added"), is_repeat);
+            let said = with_fields(&[import, &["--not-streamed"]].concat()).unwrap();
+            assert_eq!(said.contains("none were added"), is_repeat);
         }
     }
 

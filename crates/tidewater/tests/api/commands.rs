@@ -50,8 +50,9 @@ async fn an_interrupted_import_may_be_finished_the_other_way() {
         let (whole, cluster) = (start(&["--workers", "1"]).await, start(&["--workers", "3"]).await);
         let file = whole.dir().join("calls");
         fs::write(&file, calls((0..ROWS).map(|row| [1, 2, 1, 60 * row]))).unwrap();
-        let import =
-            |cluster, mode: &[&str]| run(cluster, &[&["import", file.to_str().unwrap()], mode].concat()).unwrap();
+        // Its rows come without their file's record below, and so pass for a stream's.
+        let command = ["import", file.to_str().unwrap(), "--not-streamed"];
+        let import = |cluster, mode: &[&str]| run(cluster, &[&command, mode].concat()).unwrap();
 
         // An interrupted import has sent the first of the records that a whole one sends.
         import(&whole, first);

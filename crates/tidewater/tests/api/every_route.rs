@@ -173,6 +173,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/sources"
         | "GET /v1/imports/times"
         | "GET /v1/imports/overlap"
+        | "GET /v1/imports/spans"
         | "GET /v1/log/end"
         | "POST /v1/pins"
         | "DELETE /v1/pins/{pin}"

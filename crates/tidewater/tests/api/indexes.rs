@@ -172,9 +172,9 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
     };
     // A call may count for up to a seventh longer than the window.
     advance(899).await;
-    assert_refused(&cluster, &["late"], "is not in the store");
+    assert_refused(&cluster, &["late", "--not-streamed"], "is not in the store");
     advance(900).await;
-    assert_imported(&cluster, &["late"]);
+    assert_imported(&cluster, &["late", "--not-streamed"]);
 }
 
 #[tokio::test]

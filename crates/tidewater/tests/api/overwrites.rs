@@ -109,7 +109,7 @@ async fn a_backup_is_known_by_the_log_if_the_store_has_no_note_of_it_and_by_that
     cluster.supervisor().stop();
     cluster.resume(&["--workers=1", "--checkpoint-interval=50ms", "--trim-after=10ms"]);
     fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,70\n").unwrap();
-    run(&cluster, &["import", "--bulk", "calls"]).unwrap();
+    run(&cluster, &["import", "--bulk", "--not-streamed", "calls"]).unwrap();
     let (end, mut number) = (cluster.client().log_end().await.unwrap().position, 100);
     eventually("the log to be trimmed", async || {
         number += 1;
@@ -203,7 +203,7 @@ async fn old_snapshots_may_be_deleted_but_the_last_copy_of_a_lost_place_or_of_a_
 async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound() {
     let cluster = start(&OPTIONS).await;
     fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,70\n").unwrap();
-    run(&cluster, &["import", "calls"]).unwrap();
+    run(&cluster, &["import", "--not-streamed", "calls"]).unwrap();
     apply(&cluster, "a", &test_vector()).await;
     for command in ["case open id:3 --in past --note sound", "snapshot --to past --min-score 0"] {
         run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();

@@ -35,7 +35,7 @@ async fn logs_that_went_back_are_named_and_rebuilt_with_every_update_id_and_posi
     let options = ["--workers=2", "--checkpoint-interval=1h"];
     cluster.resume(&options);
     fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n30,31,3,70\n").unwrap();
-    run(&cluster, &["import", "--bulk", "calls"]).unwrap();
+    run(&cluster, &["import", "--bulk", "--not-streamed", "calls"]).unwrap();
     let last = apply(&cluster, "c", &[insert(40, 41, 1, 70)]).await;
     let expected = edges(&cluster).await;
     let before = cluster.client().status(Wanted::LATEST).await.unwrap();

@@ -55,7 +55,7 @@ async fn backed_up_with(has_delta: bool) -> Cluster {
     }
     apply(&old, "b", &[Change::Flag(9)]).await;
     fs::write(old.dir().join("calls"), CALLS).unwrap();
-    run(&old, &["import", "--bulk", "calls"]).unwrap();
+    run(&old, &["import", "--bulk", "--not-streamed", "calls"]).unwrap();
     run(&old, &["backup", "--out", "backup"]).unwrap();
     old
 }

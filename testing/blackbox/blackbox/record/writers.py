@@ -88,6 +88,8 @@ class Writers:
         oldest = self.run.population.stream_time - self.run.population.window
         self._imported = keys | {key for key in self._imported if key[2] >= oldest}
         patience = rng.choice((rng.uniform(0.02, 0.2), 60))
+        # The streams have other calls of the same seconds.
+        options.append("--not-streamed")
         while not self._import(rng, name, [file, *options], patience) or rng.random() < 0.25:
             patience = 60
             if self.run.abandoned.wait(0.05):
