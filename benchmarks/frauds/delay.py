@@ -35,7 +35,8 @@ def send(url: str, records: list[Record], ids: Iterator[int]) -> int:
     given = ({key: value for key, value in record._asdict().items() if value is not None} for record in records)
     updates = [{"source": "delay", "seq": next(ids), "op": "insert", **fields} for fields in given]
     batches = (updates[first : first + BATCH] for first in range(0, len(updates), BATCH))
-    return max(int(post(f"{url}/v1/updates", {"updates": batch})["position"]) for batch in batches)
+    # A record that arrives late may be dated within the imported history, which lacks it.
+    return max(int(post(f"{url}/v1/updates?imported=count", {"updates": batch})["position"]) for batch in batches)
 
 
 def main() -> None:

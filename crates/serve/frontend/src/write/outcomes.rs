@@ -101,7 +101,7 @@ impl Outcomes {
 
     async fn once_at<T>(&self, position: Position, look: impl Fn(&mut Known) -> T) -> Result<T, OutcomeUnknown> {
         let look = |known: &mut Known| (known.position >= position && !known.is_refuted).then(|| look(known));
-        if let Some(seen) = self.known.with(&look) {
+        if let Some(seen) = self.known.with(look) {
             return Ok(seen);
         }
         self.control.host().runtime.within(WAIT, self.known.until(look)).await.ok_or(OutcomeUnknown)
