@@ -104,7 +104,7 @@ async fn send(cluster: &Cluster, way: Way, src: usize, field: &str, value: &Valu
         ),
     }
     let (option, out) = (format!("--{field}={field}"), format!("--out=run-{src}"));
-    let imported = run(cluster, &["import", &name, &option]);
+    let imported = run(cluster, &["import", "--not-streamed", &name, &option]);
     let alone = run(cluster, &["run", "--edges", &name, &option, "--window=7d", "--programs=activity", &out]);
     assert_eq!(imported.is_ok(), alone.is_ok(), "{imported:?}, {alone:?}");
     imported.inspect_err(|why| assert!(why.contains(&format!("`{field}`")), "{why}")).is_ok()
