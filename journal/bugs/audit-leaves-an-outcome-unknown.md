@@ -41,3 +41,10 @@ A pipe cannot be read back, so a crash just after an outcome can repeat its line
 ## Cost
 
 A request with marks waits for three syncs in place of one. Calls wait for none. A leader forgets outcomes from before the checkpoint that it has loaded.
+
+## A retry was the same record
+
+A retry within the same second, by the same token, had the same bytes and so the same checksum. A request that had never been logged was then credited with its retry's outcome, and two that were both logged each got the first one's.
+A record with marks now ends with its request's id, where a chunk's piece would be, so readers of every release pass over it. The search is unchanged, and the notes of an earlier release still work. Putting the id into the mark's note was rejected, since every marked vertex would keep it.
+
+`a_successor_gives_a_request_and_each_retry_of_it_the_outcome_of_its_own_record` fails without the id.

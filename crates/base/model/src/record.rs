@@ -56,7 +56,7 @@ pub enum Record {
 ///
 /// The name follows the record in the same envelope. The record has no effect at all if that token has been
 /// [shut out](SourceChange::ShutOut) of one of its [sources](Record::sources). A [piece of a chunk](crate::ChunkPiece)
-/// may follow all of these.
+/// or [a request's id](Attributed::encode_for_request) may follow all of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Attributed {
@@ -78,6 +78,13 @@ impl Attributed {
         } else {
             self.record.encode_dated(token, self.dating)
         }
+    }
+
+    /// The same, followed by the id of the request that has sent it. No reader looks at that, but a retry of the request
+    /// is then another record, with another checksum.
+    pub fn encode_for_request(&self, request: &str) -> Bytes {
+        let token = self.token.as_deref().unwrap_or_default();
+        RECORD.encode(&(self.dating, &self.record, token, self.yields_to_feeds, request))
     }
 
     /// Reads and checks a logged record. A position with no bytes at all reads as a record that changes nothing.

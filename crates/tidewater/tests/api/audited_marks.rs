@@ -94,3 +94,22 @@ async fn a_successor_repeats_no_line_that_is_in_the_file_or_in_one_that_was_rota
     let added = Vec::from_iter(added.map(|line| format!("{} {} {}", line["action"], line["row"], line["marks"])));
     assert_eq!(added, [r#""skipped" 2 null"#, r#""applied" null 1"#]);
 }
+
+#[tokio::test]
+async fn a_successor_gives_a_request_and_each_retry_of_it_the_outcome_of_its_own_record() {
+    let options = ["--workers=1", "--checkpoint-interval=1h"];
+    let mut cluster = start(&options).await;
+    // No superstep then comes between the requests, and at least two of them share a second.
+    cluster.node("worker-0").freeze();
+    let send = async |_| post_rows(&cluster, "desk,1,flag,100,,,").await.json()["position"].as_u64().unwrap();
+    let mut positions = futures::future::join_all((0..4).map(send)).await;
+    positions.sort_unstable();
+    cluster.crash();
+    cluster.resume(&options);
+    let outcomes = || Vec::from_iter(lines(&cluster).into_iter().filter(|line| line["action"] == "applied"));
+    eventually("the outcomes", async || outcomes().len() == 4).await;
+    let mut told =
+        Vec::from_iter(outcomes().iter().map(|line| ["position", "marks"].map(|it| line[it].as_u64().unwrap())));
+    told.sort_unstable();
+    assert_eq!(told, Vec::from_iter(positions.into_iter().zip([1, 0, 0, 0]).map(<[u64; 2]>::from)));
+}

@@ -100,10 +100,11 @@ pub async fn updates(
     writes.take_census().await?;
     dates.admit(&cluster, write.intent()).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
-    let admitted = writes.admit(&caller, kind, write).await?;
+    let mut admitted = writes.admit(&caller, kind, write).await?;
     let mut awaited = None;
     if let Some(marks) = marks {
         let after = cluster.reader(START_WAIT).await?.control().read(|state| state.declared().cutoff);
+        admitted = admitted.of_request(marks.request());
         awaited = Some(security.audit().record_marks(&caller, marks, admitted.record(), after).await?);
     }
     security.audit().count_expiries(&caller, demand.expiries);

@@ -141,6 +141,12 @@ pub struct Logged {
 }
 
 impl Admitted<'_> {
+    /// The same, with a record that no other request can have logged.
+    pub fn of_request(self, request: &str) -> Self {
+        let record = Attributed::decode(&self.record).expect("this gateway has encoded it");
+        Self { record: record.encode_for_request(request), ..self }
+    }
+
     /// The same, for a chunk whose record is to be logged with the last piece of its copy, if it has one.
     pub fn with_piece(self, piece: Option<ChunkPiece>) -> Self {
         let Some(piece) = piece else { return self };

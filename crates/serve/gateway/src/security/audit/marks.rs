@@ -45,7 +45,7 @@ pub(super) struct PendingMarks {
     pub who: Option<String>,
     pub from: IpAddr,
     pub sent: SentMarks,
-    /// Of their record,
+    /// Of their record, which has their request's id in it, and
     pub checksum: u64,
     /// which comes after this position, if the log has it at all.
     pub after: Position,
@@ -92,7 +92,8 @@ impl SentMarks {
         MarkNote { token: token.map(String::from), time, reason: self.reason.clone() }
     }
 
-    pub(super) fn request(&self) -> &str {
+    /// The id by which the audit file and the log know this request.
+    pub fn request(&self) -> &str {
         &self.request
     }
 

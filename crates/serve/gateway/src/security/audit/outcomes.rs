@@ -48,7 +48,8 @@ impl Queue {
 pub(super) async fn search(log: &dyn Log, sought: &mut [PendingMarks]) -> Result<(), LogError> {
     let end = log.end_hint().await?;
     sought.sort_by_key(|marks| marks.after);
-    // A retry may be the very same record, so each request gets the first that came after it.
+    // The log may repeat an append, and an earlier release's retry is the very same record. So each request gets the
+    // first copy that came after it.
     let mut found = HashMap::<u64, Vec<Position>>::from_iter(sought.iter().map(|marks| (marks.checksum, Vec::new())));
     let mut read = 0;
     for marks in sought {
