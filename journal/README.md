@@ -144,6 +144,8 @@ The branches are here, as they stood then: [writes, time and budgets](finer-rule
 - [The limits that the manual gained after 0.1.0](added-limits.md)
 - [Knowing a file whose reading has changed](changed-readings.md)
 - [Checksums of snapshots and cases](checksums-of-saved-files.md)
+- [Rows that were misread without a word](silent-misreadings.md)
+- [One handset is one](one-handset.md)
 - [The time that CI takes](ci-time.md)
 - [What the fixes to backups, imports, feeds, leaps and the control log cost](cost-of-correctness.md)
 - [A feed beside other clusters and sources](feeds-beside-others.md)

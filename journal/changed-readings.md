@@ -19,3 +19,8 @@ A file that has new rows, and also a sampled line of a known file, is read a sec
 If it has a beginning of it, the file is compared like any other, but `--anyway` is refused. `--same-calls` takes today's reading and adds just the rows that the cluster lacks, after which the file is known by that reading.
 
 A file that has merely grown is read the second time only under `--anyway`. If all that it has gained are rows that the old rules refuse, those may have been set aside and mended, so they go in only if no other file has them.
+
+## The next change
+
+Each release that reads rows differently adds an edition, and an import tries them in turn, the latest first. `Edition::Previous` has the rules from before [the silent misreadings](silent-misreadings.md) were mended.
+Only what changes under the *same* options needs one. A new option, such as `--epoch local`, is another reading by the user's choice, which an import refuses for a file that it knows.

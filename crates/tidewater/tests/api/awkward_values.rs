@@ -15,7 +15,7 @@ const IMEI: &str = "352099001761481";
 
 /// A field, a value as JSON has it, and its plainest form, or `None` if every way must refuse it. Files must read all
 /// the others. Writes must too, but for other forms of a duration or an answer.
-const VALUES: [(&str, &str, Option<&str>); 26] = [
+const VALUES: [(&str, &str, Option<&str>); 31] = [
     ("imei", r#""\\N""#, Some("")),
     ("imei", r#""NULL""#, Some("")),
     ("imei", r#""n/a""#, Some("")),
@@ -23,6 +23,11 @@ const VALUES: [(&str, &str, Option<&str>); 26] = [
     ("imei", "-1", Some("")),
     ("imei", r#""35-209900-176148-1""#, Some(IMEI)),
     ("imei", r#""352099001761481.0""#, Some(IMEI)),
+    ("imei", "35209900176148", Some(IMEI)),
+    ("imei", "352099001761480", Some(IMEI)),
+    ("imei", r#""35 209900 176148 23""#, Some(IMEI)),
+    ("imei", r#""imeisv-3520990017614823""#, Some(IMEI)),
+    ("imei", r#""0132630012345607""#, Some("01326300123456")),
     ("imei", r#""3.52099E+14""#, None),
     ("imei", r#"{"string": "352099001761481"}"#, None),
     ("imei", "false", None),
@@ -53,7 +58,7 @@ enum Way {
     Parquet,
 }
 
-async fn rows_of(cluster: &Cluster, sql: &str) -> Vec<Value> {
+pub async fn rows_of(cluster: &Cluster, sql: &str) -> Vec<Value> {
     await_position(cluster, cluster.client().write(&Batch::default()).await.unwrap()).await;
     let reply = post(cluster, "/v1/query", "application/json", json!({"sql": sql}).to_string()).await;
     assert_eq!(reply.status, 200, "{}", reply.text());

@@ -90,7 +90,7 @@ fn train_sets_bad_rows_aside_once_however_often_it_reads_them() {
 fn a_dry_run_reads_a_folder_in_a_named_zone_and_says_what_it_left_out() {
     let local = "Calls in May\nsrc,dst,time\n1,2,2026-05-14 09:15:20\n1,2,2026-10-25 01:30:00\n1,2,74\n";
     let folder = Folder::with(&[("days/1.csv", local)]);
-    let (code, printed) = folder.run("import days --dry-run --time-zone Europe/London");
+    let (code, printed) = folder.run("import days --dry-run --time-zone Europe/London --epoch utc");
     assert_eq!(code, 3, "{printed}");
     for words in ["2026-05-14T08:15:20Z", "showed it twice", "1 lines are titles", "before 1980", "without a region"] {
         assert!(printed.contains(words), "{printed}");

@@ -139,12 +139,13 @@ impl Export {
     }
 
     fn text(&self) -> String {
+        let time = |call: u64| 1_700_000_000 + call;
         let line = |&(call, has_stray_quote)| {
-            format!("{call},{}Old Mill,3,{call}0,{call}1\n", if has_stray_quote { "\"" } else { "" })
+            format!("{},{}Old Mill,3,{call}0,{call}1\n", time(call), if has_stray_quote { "\"" } else { "" })
         };
         let mut text = String::from("time,cell,weight,src,dst\n");
         text.extend(self.rows.iter().map(line));
-        text.extend(self.half_written.map(|call| format!("{call},Old Mill,3,{call}0,9")));
+        text.extend(self.half_written.map(|call| format!("{},Old Mill,3,{call}0,9", time(call))));
         text
     }
 

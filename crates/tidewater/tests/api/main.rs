@@ -32,6 +32,7 @@ mod large_queries;
 mod leaps;
 mod mark_notes;
 mod memory;
+mod misread;
 mod models;
 mod monitoring;
 mod numbers;

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_client::{Client, LOOKUP_IDS_MAX, Wanted};
 use tidewater_model::VertexId;
 use tidewater_records::{
-    CallFile, Charset, Decoder, Edition, Encoding, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering,
-    Place, Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
+    CallFile, Charset, Decoder, Edition, Encoding, Epoch, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw,
+    Numbering, Partition, Place, Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
 };
 
 /// The most of a bad row that a message shows.
@@ -33,13 +33,16 @@ pub struct Fields {
     /// Unix seconds or an RFC 3339 time [default: `time`, or in a feed the record's timestamp if there is none]
     #[arg(long, value_name = "FIELD", help_heading = "Fields")]
     time: Option<String>,
-    /// That field counts milliseconds
+    /// The day, if that field has only the time of day. The two are read as one, with a space between them
+    #[arg(long, value_name = "FIELD", conflicts_with_all = ["milliseconds", "time_unit"], help_heading = "Fields")]
+    date: Option<String>,
+    /// The time counts milliseconds
     #[arg(long, help_heading = "Fields")]
     milliseconds: bool,
-    /// What that field counts: seconds, milliseconds, microseconds, nanoseconds, ntp-seconds or spreadsheet-days
+    /// What the time counts: seconds, milliseconds, microseconds, nanoseconds, ntp-seconds, days or spreadsheet-days
     #[arg(long, value_name = "UNIT", conflicts_with_all = ["milliseconds", "time_format"], help_heading = "Fields")]
     time_unit: Option<TimeUnit>,
-    /// That field is written in this way, as in "%d/%m/%Y %H:%M:%S" or "%Y%m%d%H%M%S"
+    /// The time is written in this way, as in "%d/%m/%Y %H:%M:%S" or "%Y%m%d%H%M%S"
     #[arg(long, value_name = "PATTERN", conflicts_with = "milliseconds", help_heading = "Fields")]
     time_format: Option<TimePattern>,
     /// The offset of times that are written without one, such as +01:00
@@ -49,6 +52,10 @@ pub struct Fields {
     /// Their zone, such as Europe/London. A time that its clocks skipped or showed twice is a bad row
     #[arg(long, value_name = "NAME", conflicts_with = "utc_offset", value_parser = Zone::named, help_heading = "Fields")]
     time_zone: Option<Zone>,
+    /// Whether times that are counts, or INT96 in Parquet, are UTC or follow that zone's own clock [default: utc, but
+    /// with a zone they are refused until this says]
+    #[arg(long, value_name = "utc|local", help_heading = "Fields")]
+    epoch: Option<Epoch>,
     /// The encoding of files that have no byte-order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_name = "NAME", help_heading = "Fields")]
     encoding: Option<Charset>,
@@ -117,6 +124,7 @@ impl Fields {
         let time_format = TimeFormat {
             unit: self.time_unit.or(self.milliseconds.then_some(TimeUnit::Milliseconds)),
             zone: self.time_zone.clone().or_else(|| self.utc_offset.clone()),
+            epoch: self.epoch,
             pattern: self.time_format.clone(),
         };
         Mapping {
@@ -124,6 +132,7 @@ impl Fields {
             dst: self.dst.clone(),
             weight,
             time: self.time.clone(),
+            date: self.date.clone(),
             id: self.id.clone(),
             fields: self.of_call.clone(),
             numbering: self.region.numbering(),
@@ -131,6 +140,7 @@ impl Fields {
             needs_times: !self.ignores_times,
             time_format,
             edition: self.edition,
+            partition: Partition::default(),
         }
     }
 }

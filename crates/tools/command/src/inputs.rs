@@ -6,16 +6,14 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use tidewater_model::Time;
+use tidewater_records::{PLAUSIBLE_TIME_MIN, is_blank_file};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::tables::Tables;
 
-/// The start of 1980. No call record that anybody has is older.
-const PLAUSIBLE_TIME_MIN: Time = 315_532_800;
-
 /// The paths, with each folder replaced by the files within it at any depth, in the order of their names.
 ///
-/// Warehouses leave markers and checksums beside their exports, so empty files and names that begin with a dot or an
+/// Warehouses leave markers and checksums beside their exports, so empty files, packed or not, and names that begin with a dot or an
 /// underscore are passed over. So are the files that a Delta table has removed.
 pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
@@ -26,12 +24,15 @@ pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
             files.push(path.clone());
             continue;
         }
-        let is_data =
-            |entry: &DirEntry| entry.depth() == 0 || !entry.file_name().to_string_lossy().starts_with(['.', '_']);
+        let is_data = |entry: &DirEntry| {
+            let name = entry.file_name().to_string_lossy();
+            let is_partition = entry.file_type().is_dir() && name.contains('=');
+            entry.depth() == 0 || !name.starts_with('.') && (is_partition || !name.starts_with('_'))
+        };
         let count_before = files.len();
         for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(is_data) {
             let entry = entry.with_context(|| format!("cannot list {}", path.display()))?;
-            if entry.file_type().is_file() && entry.metadata()?.len() > 0 && tables.is_live(entry.path())? {
+            if entry.file_type().is_file() && !is_blank_file(entry.path()) && tables.is_live(entry.path())? {
                 files.push(entry.into_path());
             }
         }
@@ -64,13 +65,19 @@ mod tests {
     fn a_folder_gives_its_data_files_in_order_and_each_once() {
         let folder = tempfile::tempdir().unwrap();
         let path = |name: &str| folder.path().join(name);
-        for name in ["day=2/b.csv", "day=1/a.csv", "day=1/.a.csv.crc", "_temporary/c.csv", "_metadata"] {
+        for name in ["day=2/b.csv", "_day=3/d.csv", "day=1/a.csv", "day=1/.a.csv.crc", "_temporary/c.csv", "_metadata"]
+        {
             std::fs::create_dir_all(path(name).with_file_name("")).unwrap();
             std::fs::write(path(name), "src,dst\n").unwrap();
         }
         std::fs::write(path("empty.csv"), "").unwrap();
+        let empty_gzip = [&[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 3][..], &[0; 9]].concat();
+        let empty_zstd = [0x28, 0xb5, 0x2f, 0xfd, 0x20, 0, 1, 0, 0];
+        for (name, bytes) in [("a.gz", &empty_gzip[..]), ("a.zst", &empty_zstd), ("a.csv", b"\xef\xbb\xbf\r\n")] {
+            std::fs::write(path(name), bytes).unwrap();
+        }
         let found = files_in(&[folder.path().into(), path("day=1/../day=2/b.csv")]).unwrap();
-        assert_eq!(found, [path("day=1/a.csv"), path("day=2/b.csv")]);
+        assert_eq!(found, [path("_day=3/d.csv"), path("day=1/a.csv"), path("day=2/b.csv")]);
 
         std::fs::create_dir(path("bare")).unwrap();
         assert!(files_in(&[path("bare")]).unwrap_err().to_string().contains("no file of calls"));

@@ -5,6 +5,7 @@
 use anyhow::{Result, ensure};
 use tidewater_client::Client;
 use tidewater_model::{FileIndex, Time};
+use tidewater_records::Edition;
 use tokio::runtime::Handle;
 
 use super::compare::compare;
@@ -34,36 +35,48 @@ pub fn recognise(
         if found.bad_rows.is_empty() && found.rows.values().all(|row| row.number < known_rows) {
             continue;
         }
-        let earlier = file.by_earlier_rules(&probes)?;
-        let beginnings = &earlier.findings().versions;
-        // The cluster may have today's reading too. A file of only the mended first rows is a beginning of it as well.
-        let has_present_reading =
-            found.versions.keys().next_back().filter(|it| !beginnings.contains_key(it)).is_some_and(|version| {
-                found
-                    .rows
-                    .iter()
-                    .any(|(text, row)| row.number < version.rows && earlier.findings().rows.contains_key(text))
-            });
-        let has_only_grown = beginnings.keys().eq(found.versions.keys()) && known.has_applied(&earlier);
-        if has_present_reading || (has_only_grown && has_only_unknown_calls(client, known, file)?) {
-            continue;
-        }
-        let path = file.path().display();
-        if known.has_applied_earlier(&earlier) {
-            println!(
-                "{path}: the cluster has this file as an earlier release read it. To add rows that only this one can \
-                 read, give --same-calls."
-            );
-            *file = earlier;
-        } else {
-            ensure!(
-                !counts_again || file.has_ids() || beginnings.keys().all(|it| found.versions.contains_key(it)),
-                "{path}: the cluster has a part of this file as an earlier release read it, which --anyway would count \
-                 twice. Import it once with --same-calls in place of that"
-            );
+        for edition in Edition::FORMER {
+            let earlier = file.by_rules_of(edition, &probes)?;
+            if is_known_as(client, known, file, &earlier, counts_again)? {
+                println!(
+                    "{}: the cluster has this file as an earlier release read it, and those calls stay as they are. To \
+                     add rows that only this one can read, give --same-calls.",
+                    file.path().display()
+                );
+                *file = earlier;
+                break;
+            }
         }
     }
     files.iter().filter(|file| known.lacks(file)).try_for_each(|file| ensure_same_zone(file, known, &probes))
+}
+
+/// Whether the cluster has all of a file by this `earlier` reading, and not by today's.
+fn is_known_as(
+    client: &Client,
+    known: &KnownFiles,
+    file: &CheckedFile,
+    earlier: &CheckedFile,
+    counts_again: bool,
+) -> Result<bool> {
+    let (found, beginnings) = (file.findings(), &earlier.findings().versions);
+    // The cluster may have today's reading too. A file of only the mended first rows is a beginning of it as well.
+    let has_present_reading =
+        found.versions.keys().next_back().filter(|it| !beginnings.contains_key(it)).is_some_and(|version| {
+            found.rows.iter().any(|(text, row)| row.number < version.rows && earlier.findings().rows.contains_key(text))
+        });
+    let has_only_grown = beginnings.keys().eq(found.versions.keys()) && known.has_applied(earlier);
+    if has_present_reading || (has_only_grown && has_only_unknown_calls(client, known, file)?) {
+        return Ok(false);
+    }
+    let is_known = known.has_applied_earlier(earlier);
+    ensure!(
+        is_known || !counts_again || file.has_ids() || beginnings.keys().all(|it| found.versions.contains_key(it)),
+        "{}: the cluster has a part of this file as an earlier release read it, which --anyway would count twice. \
+         Import it once with --same-calls in place of that",
+        file.path().display()
+    );
+    Ok(is_known)
 }
 
 /// Earlier releases read Parquet's local times as UTC. A file that has grown shares no sampled line with what it was, so
@@ -80,7 +93,8 @@ fn ensure_same_zone(file: &CheckedFile, known: &KnownFiles, probes: &Probes) -> 
         && let Some(in_utc) = file.in_utc(probes)?.filter(|it| it.version() != file.version())
     {
         ensure!(
-            in_utc.findings().versions.is_empty() && in_utc.by_earlier_rules(probes)?.findings().versions.is_empty(),
+            in_utc.findings().versions.is_empty()
+                && in_utc.by_rules_of(Edition::Earlier, probes)?.findings().versions.is_empty(),
             "{}: the cluster has its first rows with their times read as UTC, so in this zone they would count twice. Give \
              --utc-offset +00:00 for this file, or make the new rows a file of their own",
             file.path().display()
@@ -101,6 +115,11 @@ pub fn only_rejects_more(file: &CheckedFile, other: &Entry) -> Result<bool> {
     let Some(version) = other.file.versions.last().filter(|it| other.file.contents(it.rows).is_none()) else {
         return Ok(false);
     };
-    Ok(file.rejects().describe(file.path(), None).is_some()
-        && file.by_earlier_rules(&Probes::of([&other.file]))?.findings().versions.contains_key(version))
+    let probes = Probes::of([&other.file]);
+    for edition in Edition::FORMER.into_iter().filter(|_| file.rejects().describe(file.path(), None).is_some()) {
+        if file.by_rules_of(edition, &probes)?.findings().versions.contains_key(version) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -240,10 +240,10 @@ impl CheckedFile {
         self.check_again(|rules| rules.reused_ids = places.into(), probes)
     }
 
-    /// Reads the file again, as it would have been before the rules for its rows last changed.
-    pub fn by_earlier_rules(&self, probes: &Probes) -> Result<Self> {
+    /// Reads the file again, as an earlier release would have.
+    pub fn by_rules_of(&self, edition: Edition, probes: &Probes) -> Result<Self> {
         let mut rules = Rules { keeps_rejects: true, ..self.rules.clone() };
-        rules.fields.edition = Edition::Earlier;
+        rules.fields.edition = edition;
         Self::check(self.path.clone(), &rules, probes, &ProgressBar::hidden())
     }
 

@@ -3,9 +3,10 @@
 use tidewater_model::{CallKind, Fields, GivenFields};
 
 use crate::absent::{is_among, is_null};
-use crate::decimal::{exact_whole_number, may_be_thousands, split_fraction, without_zero_fraction};
+use crate::decimal::without_zero_fraction;
+use crate::duration::Length;
 use crate::mapping::Value;
-use crate::{links, strict};
+use crate::{DurationUnit, Edition, links, strict};
 
 const BOOLEAN: &str = "true, false, 1 or 0";
 
@@ -14,6 +15,8 @@ const BOOLEAN: &str = "true, false, 1 or 0";
 #[allow(missing_docs)]
 pub struct FieldMapping {
     pub duration: Option<String>,
+    /// What a duration counts. Without this it is seconds, unless the durations together look otherwise.
+    pub duration_unit: Option<DurationUnit>,
     pub kind: Option<String>,
     /// The values of `kind` that mean a text. If there are any, every other value means a voice call.
     pub sms_values: Vec<String>,
@@ -59,13 +62,21 @@ impl FieldMapping {
         ];
         match (0..).zip(forms).find(|&(index, (is_strict, _))| !is_strict && !Self::is_absent(index, texts[index])) {
             Some((index, (_, expected))) => Err((index, expected)),
-            None => Self::default().read(texts.map(Value::text)),
+            None => Self::default().read(texts.map(Value::text), Edition::Present),
         }
     }
 
-    pub(crate) fn read(&self, values: [Value<'_>; Self::COUNT]) -> Result<Option<Fields>, Unexpected> {
+    pub(crate) fn read(
+        &self,
+        values: [Value<'_>; Self::COUNT],
+        edition: Edition,
+    ) -> Result<Option<Fields>, Unexpected> {
         const KIND: &str = "voice or sms (name the values that mean a text with --sms-values)";
-        let length = field(values[0], is_null, duration).ok_or((0, "a number of seconds, like 1234 or 12.5"))?;
+        let duration = |text: &[u8]| {
+            let spelt_out = || Length::spelt_out(text).filter(|_| edition == Edition::Present);
+            Length::counted(text, self.duration_unit).or_else(spelt_out)
+        };
+        let length = field(values[0], is_null, duration).ok_or((0, Length::EXPECTED))?;
         let is_no_kind = |text: &[u8]| is_null(text) && !self.means_sms(text);
         let given = GivenFields {
             duration: length.map(|length| length.seconds),
@@ -104,22 +115,6 @@ pub(crate) fn field<T>(
         Value::Integer(number) => field(Value::Text(number.to_string().as_bytes()), is_absent, read),
         Value::Timestamp { .. } => None,
     }
-}
-
-#[derive(Clone, Copy)]
-struct Length {
-    /// Without their fraction.
-    seconds: u64,
-    is_zero: bool,
-}
-
-/// Switches write `1.234` with a decimal point, and only a [whole file](crate::survey) can show otherwise. `1,234` is
-/// as often thousands.
-fn duration(text: &[u8]) -> Option<Length> {
-    let (seconds, fraction) = split_fraction(text)
-        .filter(|_| !(may_be_thousands(text) && text.contains(&b',')))
-        .or_else(|| Some((exact_whole_number(str::from_utf8(text).ok()?)?, &[])))?;
-    Some(Length { seconds, is_zero: seconds == 0 && fraction.iter().all(|&digit| digit == b'0') })
 }
 
 fn boolean(text: &[u8]) -> Option<bool> {

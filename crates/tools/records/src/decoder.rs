@@ -3,7 +3,7 @@
 use tidewater_model::{Edge, Fields, Time};
 
 use crate::convention::Clue;
-use crate::first_times::FirstTimes;
+use crate::first_times::{FirstTimes, Spoilt};
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value, clues};
 use crate::preamble::names;
@@ -47,11 +47,12 @@ impl Decoder {
         Self::with_times(mapping, encoding, false)
     }
 
-    fn with_times(mapping: Mapping, encoding: Encoding, has_own_times: bool) -> Result<Self, Error> {
+    fn with_times(mut mapping: Mapping, encoding: Encoding, has_own_times: bool) -> Result<Self, Error> {
         let indexes = match &encoding {
             Encoding::Csv { columns, .. } => mapping.locate(columns, has_own_times)?,
             Encoding::Json => [None; FIELDS],
         };
+        mapping.partition.yield_to(indexes);
         Ok(Self { mapping, encoding, indexes, spare_cells: 0 })
     }
 
@@ -60,7 +61,7 @@ impl Decoder {
     pub(crate) fn expect_spare_cells_of<'a>(&mut self, first_rows: impl IntoIterator<Item = &'a [u8]>) {
         let Encoding::Csv { columns, separator: Some(separator) } = &self.encoding else { return };
         let spare_cells = |row| {
-            let mut are_empty = self.mapping.edition == Edition::Present;
+            let mut are_empty = self.mapping.edition != Edition::Earlier;
             let found = csv::split(row, *separator, |index, cell| {
                 are_empty &= index < columns.len() || cell.trim_ascii().is_empty();
             });
@@ -112,8 +113,8 @@ impl Decoder {
             .unwrap_or_default()
     }
 
-    pub(crate) fn edition(&self) -> Edition {
-        self.mapping.edition
+    pub(crate) fn mapping(&self) -> &Mapping {
+        &self.mapping
     }
 
     /// If a line of CSV is a header, whether it has every field where this decoder looks for it.
@@ -121,7 +122,8 @@ impl Decoder {
         let Encoding::Csv { separator: Some(separator), .. } = self.encoding else { return None };
         let columns = names(line.strip_prefix(b"#").unwrap_or(line), separator).ok()?;
         let has = |name: &&String| columns.iter().any(|column| column.to_lowercase() == name.to_lowercase());
-        let is_header = [&self.mapping.src, &self.mapping.dst].iter().all(has);
+        let mut ends = [&self.mapping.src, &self.mapping.dst].into_iter().zip(self.indexes);
+        let is_header = self.indexes[..2] != [None; 2] && ends.all(|(name, index)| index.is_none() || has(&name));
         is_header.then(|| self.mapping.locate(&columns, false).is_ok_and(|indexes| indexes == self.indexes))
     }
 
@@ -135,8 +137,10 @@ impl Decoder {
         has_both == Ok(true)
     }
 
-    pub(crate) fn check_time(&self, line: &[u8], first_times: &mut FirstTimes) -> Result<(), Flaw> {
-        self.with_values(line, |values| first_times.check(&self.mapping, values))
+    pub(crate) fn check_time(&self, line: &[u8], time: Time, first_times: &mut FirstTimes) -> Result<(), Spoilt> {
+        let columns = if let Encoding::Csv { columns, .. } = &self.encoding { &columns[..] } else { &[] };
+        self.with_values(line, |values| Ok(first_times.check(&self.mapping, values, time, columns)))
+            .map_err(Spoilt::Row)?
     }
 
     /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.
@@ -162,6 +166,7 @@ impl Decoder {
         let line = without_line_end(record);
         let separator = separator.or_else(|| csv::separator_for(line, columns.len())).unwrap_or(b',');
         let mut values = [Value::Missing; FIELDS];
+        self.mapping.partition.fill(&mut values);
         let wanted = &self.indexes[..FIELDS - if self.mapping.fields.is_empty() { FieldMapping::COUNT } else { 0 }];
         let mut filled_cells = 0;
         let found = csv::split(line, separator, |index, text| {
@@ -190,6 +195,9 @@ impl Decoder {
             if let Some(name) = name {
                 *text = object.text(name, self.mapping.edition)?;
             }
+        }
+        for (field, text) in self.mapping.partition.texts() {
+            texts[field].get_or_insert_with(|| text.into());
         }
         Ok(texts)
     }

@@ -18,9 +18,18 @@ pub enum Edition {
     /// The only ones whose calls may be used.
     #[default]
     Present,
-    /// Only for knowing a file again, so its calls have no fields. Members of JSON must be spelt exactly and may be
+    /// Only for knowing a file again. An IP address or an undecoded one may be a subscriber, a day among Unix times is a
+    /// second of 1970, a folder's name gives no weight, and neither a zone's abbreviation nor a duration like `00:05:36`
+    /// is read.
+    Previous,
+    /// The same, and its calls have no fields. Members of JSON must be spelt exactly and may be
     /// objects, no row may end with a spare separator, and fewer files have a convention.
     Earlier,
+}
+
+impl Edition {
+    /// All but the present one, the latest first.
+    pub const FORMER: [Self; 2] = [Self::Previous, Self::Earlier];
 }
 
 /// Which field made a row bad under the earlier rules, given that its call can be read.

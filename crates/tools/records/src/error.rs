@@ -1,5 +1,6 @@
 //! What can be wrong with one record, and with a whole file.
 
+use crate::time::NO_EPOCH;
 use crate::{NumberFlaw, Place};
 
 /// What is wrong with a record. It names fields and never quotes them, so it is fit for any log.
@@ -51,6 +52,11 @@ impl Flaw {
         }
     }
 
+    /// Whether the options are at fault and not the record, so that nothing is gained by setting it aside.
+    pub fn is_of_options(&self) -> bool {
+        matches!(self, Self::Invalid { expected, .. } if *expected == NO_EPOCH)
+    }
+
     /// Whether it is a number that fits a national reading and an international one.
     pub fn is_ambiguous(&self) -> bool {
         matches!(self, Self::Invalid { expected, .. } if *expected == NumberFlaw::Ambiguous.expected())
@@ -77,13 +83,18 @@ pub enum Error {
     #[error("no row has a member `{name}`; name the right one with --{option}, or read this file without that option")]
     NoMember { name: String, option: &'static str },
     #[error(
-        "the durations in `{0}` can hardly be seconds, with so many of over 18 hours. If they are milliseconds or the \
-         like, export them as seconds. If they are right, write the longest as 65535, which is what they count as"
+        "the durations in `{0}` can hardly be seconds, with so many of over 18 hours. Give --duration-unit \
+         milliseconds or the like, or --duration-unit seconds if they are right"
     )]
     DurationUnit(String),
     #[error(
+        "all durations in `{0}` are under a second, so they may be a spreadsheet's fractions of a day. Export them like \
+         00:05:36, or give --duration-unit seconds if they are right"
+    )]
+    DurationFractions(String),
+    #[error(
         "some durations in `{0}` are like 1.234 and others have no point, so the point may divide thousands or begin a \
-         fraction; export them as whole seconds, with no separator"
+         fraction; export them as whole seconds with no separator, or give --duration-unit seconds if it begins a fraction"
     )]
     DurationNotation(String),
     #[error(

@@ -6,17 +6,17 @@ use std::io::{BufRead, BufReader, Seek};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
-use tidewater_model::{Edge, Fields};
+use tidewater_model::{Edge, Fields, Time};
 
 use crate::convention::Tally;
-use crate::first_times::FirstTimes;
+use crate::first_times::{FirstTimes, Spoilt};
 use crate::lines::{BUFFER_BYTES, Lines};
 use crate::mapping::Call;
 use crate::parquet::ParquetRows;
 use crate::read_ahead::{NextBlock, ReadAhead};
 use crate::survey::{Signs, Survey};
 use crate::text::TextRows;
-use crate::{Charset, Convention, Edition, Error, Flaw, Mapping, Numbering};
+use crate::{Charset, Convention, Edition, Epoch, Error, Flaw, Mapping, Numbering, PLAUSIBLE_TIME_MIN, Partition};
 
 /// Where a row is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +83,8 @@ pub struct CallFile {
     rows: ReadAhead<Option<Row>>,
     lines_skipped: u64,
     first_times: FirstTimes,
+    /// Of the first good row, by which the times are judged.
+    first_place: Option<Place>,
     survey: Survey,
     /// Shares its offset with the reader's own handle.
     file: File,
@@ -97,16 +99,22 @@ impl CallFile {
     /// Opens CSV or JSON lines, which may be compressed with gzip or zstd or come through a pipe, or Parquet.
     pub fn open(path: &Path, mapping: &Mapping, layout: &Layout) -> Result<Self, Error> {
         let file = File::open(path)?;
-        let (blocks, lines_skipped) = blocks_of(&file, mapping, layout)?;
+        let mut mapping = Mapping { partition: Partition::of(path, mapping), ..mapping.clone() };
+        let judges_times = mapping.edition == Edition::Present && mapping.needs_times;
+        if !judges_times {
+            mapping.time_format.epoch.get_or_insert(Epoch::Utc);
+        }
+        let (blocks, lines_skipped) = blocks_of(&file, &mapping, layout)?;
         let preference = mapping.if_ambiguous;
         Ok(Self {
             rows: ReadAhead::start(blocks, move |block, index| block.row(index, preference))?,
             lines_skipped,
-            first_times: FirstTimes::default(),
+            first_times: if judges_times { FirstTimes::Unseen } else { FirstTimes::Trusted },
+            first_place: None,
             survey: Survey::default(),
             file,
             path: path.into(),
-            mapping: mapping.clone(),
+            mapping,
             layout: layout.clone(),
             convention: None,
         })
@@ -121,13 +129,14 @@ impl CallFile {
             match self.rows.next()? {
                 Some(Some(row)) => break row,
                 Some(None) => self.lines_skipped += 1,
-                None => return self.survey.check(&self.mapping.fields).map(|()| None),
+                None => return self.judge_whole().map(|()| None),
             }
         };
         if row.call.as_ref().is_err_and(Flaw::is_ambiguous) && self.convention.is_none() {
             row = self.read_again_by_convention()?.unwrap_or(row);
         }
-        if let Err(flaw @ (Flaw::OtherHeader | Flaw::NoSpareCell)) = &row.call
+        if let Err(flaw) = &row.call
+            && (matches!(flaw, Flaw::OtherHeader | Flaw::NoSpareCell) || flaw.is_of_options())
             && !row.is_unfinished
         {
             return Err(Error::Row(row.place, flaw.clone()));
@@ -135,15 +144,58 @@ impl CallFile {
         if self.mapping.edition == Edition::Earlier {
             row.id = row.earlier_id.take().map(NonZero::get).or(row.id);
         }
-        if !self.first_times.is_settled()
-            && let Some((block, index)) = self.rows.last_record().filter(|_| row.call.is_ok() && !row.is_unfinished)
+        if let Ok(Edge { time, .. }) = row.call
+            && self.first_times.doubts(time)
         {
-            block.check_time(index, &mut self.first_times).map_err(|flaw| Error::Row(row.place, flaw))?;
+            self.check_time(&mut row, time)?;
         }
         if !self.mapping.fields.is_empty() && row.call.is_ok() && self.mapping.edition == Edition::Present {
             self.survey.add(row.signs);
         }
         Ok(Some(row))
+    }
+
+    #[cold]
+    fn check_time(&mut self, row: &mut Row, time: Time) -> Result<(), Error> {
+        let first_place = *self.first_place.get_or_insert(row.place);
+        // Half of a time could pass for a day, and must not refuse the rows above it.
+        if row.is_unfinished && !matches!(self.first_times, FirstTimes::Real) {
+            return Ok(());
+        }
+        let check =
+            |times: &mut _| self.rows.last_record().map_or(Ok(()), |(block, at)| block.check_time(at, time, times));
+        let is_first = matches!(self.first_times, FirstTimes::Unseen);
+        let mut verdict = check(&mut self.first_times);
+        let is_odd = verdict.is_err() || matches!(self.first_times, FirstTimes::Doubtful { .. });
+        if is_first && is_odd && time < PLAUSIBLE_TIME_MIN && self.has_real_times() {
+            self.first_times = FirstTimes::Real;
+            verdict = check(&mut self.first_times);
+        }
+        match verdict {
+            Ok(()) => {}
+            Err(Spoilt::Row(flaw)) => *row = Row::new(row.place, Err(flaw), row.is_unfinished, row.fingerprint),
+            Err(Spoilt::File(flaw)) => return Err(Error::Row(first_place, flaw)),
+        }
+        Ok(())
+    }
+
+    /// Whether real times soon follow a first one that is not, which is then only a bad row.
+    fn has_real_times(&self) -> bool {
+        const ROWS_MAX: usize = 10_000;
+        let is_file = self.file.metadata().is_ok_and(|metadata| metadata.is_file());
+        let Some(Ok(again)) = is_file.then(|| Self::open(&self.path, &self.mapping, &self.layout)) else {
+            return false;
+        };
+        let mut again = Self { first_times: FirstTimes::Trusted, ..again };
+        let rows = std::iter::from_fn(|| again.next_row().ok()?);
+        rows.take(ROWS_MAX).any(|row| row.call.is_ok_and(|call| call.time >= PLAUSIBLE_TIME_MIN))
+    }
+
+    fn judge_whole(&self) -> Result<(), Error> {
+        if let Some(place) = self.first_place {
+            self.first_times.finish().map_err(|flaw| Error::Row(place, flaw))?;
+        }
+        self.survey.check(&self.mapping.fields)
     }
 
     /// How the file writes bare numbers, if a row so far has raised the question.
@@ -198,6 +250,14 @@ impl CallFile {
     pub fn bytes_read(&mut self) -> u64 {
         self.file.stream_position().unwrap_or(0)
     }
+}
+
+/// Whether a file has nothing but white space, once it is unpacked. Warehouses write such a part where they have no rows.
+pub fn is_blank_file(path: &Path) -> bool {
+    const BYTES_MAX: u64 = 1024;
+    let has_line = || Lines::new(BufReader::new(File::open(path)?), None)?.advance();
+    // Whoever reads it reports what is wrong with it.
+    path.metadata().is_ok_and(|metadata| metadata.len() <= BYTES_MAX) && matches!(has_line(), Ok(false))
 }
 
 /// A file's blocks, and how many lines came before the first.

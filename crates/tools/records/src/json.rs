@@ -20,15 +20,15 @@ impl<'a> Object<'a> {
     /// A dot in the name may be part of a member's, or lead into a nested object, but not both.
     pub(crate) fn text(&self, name: &str, edition: Edition) -> Result<Option<String>, Flaw> {
         const SCALAR: &str = "one value, but an object or an array (a dot in a field's name leads into an object)";
-        let is_present = edition == Edition::Present;
+        let is_recent = edition != Edition::Earlier;
         let found = match self.find(name, |one, other| one == other)? {
-            None if is_present => self.find(name, are_same_but_for_case)?,
+            None if is_recent => self.find(name, are_same_but_for_case)?,
             found => found,
         };
         let text = |value: &RawValue| match value.get() {
             "null" => Ok(String::new()),
             text if text.starts_with('"') => serde_json::from_str(text).map_err(unreadable),
-            text if text.starts_with(['{', '[']) && is_present => {
+            text if text.starts_with(['{', '[']) && is_recent => {
                 Err(Flaw::Invalid { field: name.into(), expected: SCALAR })
             }
             // A number keeps its digits, which a float would round.

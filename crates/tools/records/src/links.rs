@@ -61,7 +61,19 @@ fn unwrapped(text: &[u8]) -> Option<&str> {
 fn imei(text: &str) -> Option<u64> {
     let is_formatted = |text: &&str| text.len() > IMEI_MIN.ilog10() as usize && is_float(text);
     let formatted = || Some(text).filter(is_formatted).and_then(exact_whole_number);
-    Fields::imei(text).or_else(|| formatted().filter(|&number| number >= IMEI_MIN))
+    Fields::imei(unlabelled(text)).or_else(|| formatted().filter(|&number| number >= IMEI_MIN))
+}
+
+/// An IMEI without what 5G, IMS or a label puts around it, or the F that fills its last octet in BCD.
+fn unlabelled(text: &str) -> &str {
+    const LABELS: [&str; 4] = ["urn:gsma:imei", "imeisv", "imei sv", "imei"];
+    let inside = text.trim_start_matches('<');
+    let after =
+        |label: &str| inside.split_at_checked(label.len()).filter(|(start, _)| start.eq_ignore_ascii_case(label));
+    match LABELS.into_iter().find_map(after) {
+        Some((_, rest)) => rest.trim_start_matches([':', '-', '=', ' ']).split([';', '>']).next().unwrap_or(rest),
+        None => text.strip_suffix(['F', 'f']).filter(|digits| digits.len() == 15).unwrap_or(text),
+    }
 }
 
 /// Without any of these signs, `12E4` could be hexadecimal.
@@ -99,6 +111,10 @@ mod tests {
             "352099001761481.00",
             "3,52099001761481E+14",
             "3.52099001761481E14",
+            "352099001761481F",
+            "imei-352099001761481",
+            "IMEI: 35 209900 176148 1",
+            "<urn:gsma:imei:35209900-176148-1;svn=23>",
         ] {
             assert_eq!(handset(text.as_bytes()), Some(352_099_001_761_481), "{text}");
             assert_eq!(key(text.as_bytes()), 352_099_001_761_481, "{text}");

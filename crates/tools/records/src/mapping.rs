@@ -1,5 +1,7 @@
 //! Which fields make a call, and the rules for their values. Each format only finds the [`Value`]s.
 
+use std::borrow::Cow;
+
 use tidewater_model::{Edge, Fields, Time, VertexId};
 
 use crate::convention::Clue;
@@ -8,13 +10,21 @@ use crate::edition::field_refused_earlier;
 use crate::record_id::RecordId;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::survey::{DurationSigns, Signs};
-use crate::time::{seconds, whole_part};
-use crate::{Edition, Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, number_cache};
+use crate::time::{DAY_SECONDS, PLAUSIBLE_TIME_MIN, seconds, whole_part};
+use crate::{
+    Edition, Error, FieldMapping, Flaw, NumberFlaw, Numbering, Partition, Preference, TimeFormat, number_cache,
+};
 
 /// How many fields a mapping can name.
 pub(crate) const FIELDS: usize = OPTIONS.len();
 /// The options that name them.
-const OPTIONS: [&str; 10] = ["src", "dst", "weight", "time", "id", "duration", "kind", "answered", "imei", "cell"];
+const OPTIONS: [&str; 11] =
+    ["src", "dst", "weight", "time", "id", "date", "duration", "kind", "answered", "imei", "cell"];
+/// Where some are among those.
+pub(crate) const WEIGHT: usize = 2;
+pub(crate) const TIME: usize = 3;
+pub(crate) const ID: usize = 4;
+pub(crate) const DATE: usize = 5;
 
 /// Which fields of a record make a call, and how they are written. In JSON, a dot leads into a nested object.
 #[derive(Clone, Debug)]
@@ -27,6 +37,8 @@ pub struct Mapping {
     pub weight: Weight,
     /// When. By default `time`, unless a record lacks that and came with a time of its own.
     pub time: Option<String>,
+    /// The day, if `time` has only the time of day.
+    pub date: Option<String>,
     /// The record's own id, if it has one: any text.
     pub id: Option<String>,
     /// The call's duration, kind, answer, handset and cell.
@@ -42,6 +54,8 @@ pub struct Mapping {
     pub time_format: TimeFormat,
     /// Which rules apply.
     pub edition: Edition,
+    /// The fields that are the same for all records. [`CallFile::open`](crate::CallFile::open) finds them.
+    pub partition: Partition,
 }
 
 /// How many calls a record stands for.
@@ -71,10 +85,11 @@ pub(crate) enum Value<'a> {
     Missing,
     Text(&'a [u8]),
     Integer(i128),
-    /// Seconds since 1970, in UTC or else by a local clock.
+    /// Seconds since 1970.
     Timestamp {
         seconds: i64,
-        is_utc: bool,
+        /// By UTC's clock or a local one, if the file says.
+        is_utc: Option<bool>,
     },
 }
 
@@ -86,6 +101,19 @@ impl<'a> Value<'a> {
             text => Self::Text(text),
         }
     }
+
+    /// As a part of a time, of which a timestamp gives only its day.
+    fn as_text(self) -> Option<Cow<'a, str>> {
+        Some(match self {
+            Self::Missing => return None,
+            Self::Text(text) => String::from_utf8_lossy(text),
+            Self::Integer(digits) => digits.to_string().into(),
+            Self::Timestamp { seconds, .. } => {
+                let midnight = chrono::DateTime::from_timestamp(seconds, 0).filter(|_| seconds % DAY_SECONDS == 0)?;
+                midnight.date_naive().to_string().into()
+            }
+        })
+    }
 }
 
 impl Default for Mapping {
@@ -95,6 +123,7 @@ impl Default for Mapping {
             dst: "dst".into(),
             weight: Weight::Usual,
             time: None,
+            date: None,
             id: None,
             fields: FieldMapping::default(),
             numbering: Numbering::default(),
@@ -102,6 +131,7 @@ impl Default for Mapping {
             needs_times: true,
             time_format: TimeFormat::default(),
             edition: Edition::Present,
+            partition: Partition::default(),
         }
     }
 }
@@ -116,7 +146,8 @@ impl Mapping {
         };
         let time = Some(self.time.as_deref().unwrap_or("time"));
         let [duration, kind, answered, imei, cell] = self.fields.names();
-        [Some(&self.src), Some(&self.dst), weight, time, self.id.as_deref(), duration, kind, answered, imei, cell]
+        let (id, date) = (self.id.as_deref(), self.date.as_deref());
+        [Some(&self.src), Some(&self.dst), weight, time, id, date, duration, kind, answered, imei, cell]
     }
 
     /// Where each field is among these columns. Upper and lower case are the same.
@@ -134,7 +165,7 @@ impl Mapping {
             if indexes[field] != columns.iter().rposition(matches) {
                 return Err(Error::AmbiguousColumn(name.into()));
             }
-            if indexes[field].is_none() && is_needed(option) {
+            if indexes[field].is_none() && is_needed(option) && !self.partition.has(field) {
                 return Err(Error::NoColumn { name: name.into(), option, columns: columns.to_vec() });
             }
         }
@@ -162,7 +193,13 @@ impl Mapping {
             src: self.subscriber(values[0], &parse).map_err(flaw(0))?,
             dst: self.subscriber(values[1], &parse).map_err(flaw(1))?,
             weight: self.weight(values[2]).map_err(flaw(2))?,
-            time: self.time(values[3], own_time).map_err(flaw(3))?,
+            time: if self.date.is_some() {
+                let date = values[DATE].as_text().ok_or("a date").map_err(flaw(DATE))?;
+                let clock = values[TIME].as_text().ok_or("a time of day");
+                clock.and_then(|clock| self.time_format.parse_apart(&date, &clock)).map_err(flaw(TIME))?
+            } else {
+                self.time(values[TIME], own_time).map_err(flaw(TIME))?
+            },
         };
         let id = self.id.as_ref().map(|_| RecordId::read(values[4])).transpose().map_err(flaw(4))?;
         let is_earlier = self.edition == Edition::Earlier;
@@ -172,10 +209,10 @@ impl Mapping {
         if self.fields.is_empty() || is_earlier {
             return Ok(Call { edge, id, fields: None, signs: Signs::default() });
         }
-        let [_, _, _, _, _, call_values @ ..] = values;
+        let [_, _, _, _, _, _, call_values @ ..] = values;
         let fields = self
             .fields
-            .read(call_values)
+            .read(call_values, self.edition)
             .map_err(|(index, expected)| flaw(FIELDS - FieldMapping::COUNT + index)(expected))?;
         if fields.is_some() && edge.weight != 1 {
             return Err(flaw(2)("1, as that of a call with fields must be"));
@@ -191,7 +228,8 @@ impl Mapping {
         preference: Option<Preference>,
         is_localised: bool,
     ) -> Result<Call, Flaw> {
-        let mut call = self.call(values, None, |text| number_cache::parse(self.numbering, text, preference))?;
+        let mut call =
+            self.call(values, None, |text| number_cache::parse(self.numbering, text, preference, self.edition))?;
         call.signs.duration = DurationSigns::of(values[FIELDS - FieldMapping::COUNT], is_localised);
         Ok(call)
     }
@@ -229,10 +267,11 @@ impl Mapping {
     #[inline]
     fn time(&self, value: Value<'_>, own_time: Option<Time>) -> Result<Time, &'static str> {
         match (value, own_time) {
-            (Value::Text(text), _) => self.time_format.parse(text),
+            (Value::Text(text), _) => self.time_format.parse_by(self.edition, text),
             (Value::Integer(count), _) => self.time_format.count(count),
-            (Value::Timestamp { seconds: utc, is_utc: true }, _) => seconds(utc),
-            (Value::Timestamp { seconds: local, is_utc: false }, _) => self.time_format.local(local),
+            (Value::Timestamp { seconds: utc, is_utc: Some(true) }, _) => seconds(utc),
+            (Value::Timestamp { seconds: count, is_utc: None }, _) => self.time_format.counted(count),
+            (Value::Timestamp { seconds: local, is_utc: Some(false) }, _) => self.time_format.local(local),
             (Value::Missing, Some(time)) if self.time.is_none() => Ok(time),
             (Value::Missing, None) if self.time.is_none() && !self.needs_times => Ok(0),
             (Value::Missing, _) => Err("a time"),
@@ -241,14 +280,18 @@ impl Mapping {
 
     /// Refuses a time that is a number, and was hardly meant as it is read.
     pub(crate) fn check_time(&self, values: [Value<'_>; FIELDS], in_file: bool) -> Result<(), Flaw> {
-        let doubt = self.time_count(values).and_then(|count| self.time_format.doubt(count, in_file));
+        const PART: &str = "a whole time: a folder's name has only a part of one (name a field that has all of it)";
+        let is_guessed = self.time_format.unit.is_none() && self.time_format.pattern.is_none();
+        let is_part = |count| is_guessed && self.partition.has(TIME) && count < PLAUSIBLE_TIME_MIN.into();
+        let count = self.time_count(values);
+        let doubt = count.and_then(|count| self.time_format.doubt(count, in_file).or(is_part(count).then_some(PART)));
         doubt.map_or(Ok(()), |expected| Err(self.invalid_time(expected)))
     }
 
     /// The whole part of the time, if that is a number and matters.
     pub(crate) fn time_count(&self, values: [Value<'_>; FIELDS]) -> Option<i128> {
         match values[3] {
-            _ if !self.needs_times => None,
+            _ if !self.needs_times || self.date.is_some() => None,
             Value::Text(text) => str::from_utf8(text).ok().and_then(whole_part).map(i128::from),
             Value::Integer(count) => Some(count),
             Value::Missing | Value::Timestamp { .. } => None,

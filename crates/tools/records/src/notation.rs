@@ -33,6 +33,21 @@ pub(crate) fn unwrap(written: &[u8]) -> Result<Unwrapped, NumberFlaw> {
     Ok(Unwrapped { text, is_address })
 }
 
+/// Whether digits and punctuation are an IPv4 address, a MAC address or a date. RADIUS gives the first two for a caller
+/// who has no number.
+pub(crate) fn look_alike(text: &str) -> bool {
+    let address = text.split_once('/').map_or(text, |(address, _)| address);
+    let octets = || address.split('.');
+    // A national number's zero begins no octet, unless all are padded.
+    let is_ip_address = octets().count() == 4
+        && octets().all(|octet| octet.len() <= 3 && !octet.starts_with('+') && octet.parse::<u8>().is_ok())
+        && (!address.starts_with('0') || octets().all(|octet| octet.len() == 3));
+    let lengths = || text.split('-').map(str::len);
+    let is_grouped = text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-');
+    let is_date = || lengths().eq([4, 2, 2]) && text.starts_with("20") && text.parse::<chrono::NaiveDate>().is_ok();
+    is_ip_address || (is_grouped && (lengths().eq([2; 6]) || is_date()))
+}
+
 /// A character's ASCII twin, or nothing for one that cannot be seen.
 fn plain(character: char) -> Option<char> {
     let from = |first: char, ascii: char| char::from_u32(u32::from(character) - u32::from(first) + u32::from(ascii));

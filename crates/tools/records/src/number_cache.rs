@@ -11,7 +11,7 @@ use tidewater_model::VertexId;
 use tidewater_model::hash::{Map, TableKey};
 
 use crate::convention::Clue;
-use crate::{NumberFlaw, Numbering, Preference};
+use crate::{Edition, NumberFlaw, Numbering, Preference};
 
 const SHARDS: usize = 1024;
 /// A full shard is emptied. This many fill a table of 8,192 slots, so a cache has 7M numbers in 350 MB at most.
@@ -22,13 +22,23 @@ const ALPHABET: &[u8; 15] = b"0123456789+ -()";
 static SUBSCRIBERS: LazyLock<Cache<Result<VertexId, NumberFlaw>>> = LazyLock::new(Cache::new);
 static CLUES: LazyLock<Cache<Option<Clue>>> = LazyLock::new(Cache::new);
 
-/// The same as [`Numbering::parse`].
+/// The same as [`Numbering::parse_by`].
 #[inline]
-pub(crate) fn parse(numbering: Numbering, text: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
-    let by_library = || numbering.parse(text, preference);
-    numbering
-        .parse_id(text)
-        .unwrap_or_else(|| SUBSCRIBERS.get_or_compute(Key::new(numbering, text, preference), by_library))
+pub(crate) fn parse(
+    numbering: Numbering,
+    text: &[u8],
+    preference: Option<Preference>,
+    edition: Edition,
+) -> Result<VertexId, NumberFlaw> {
+    let by_library = || numbering.parse_by(edition, text, preference);
+    numbering.parse_id(text).unwrap_or_else(|| {
+        let present = || numbering.parse(text, preference);
+        match SUBSCRIBERS.get_or_compute(Key::new(numbering, text, preference), present) {
+            // Editions differ only in what the present one refuses.
+            Err(_) if edition != Edition::Present => by_library(),
+            parsed => parsed,
+        }
+    })
 }
 
 /// The same as [`Numbering::clue`].
@@ -96,7 +106,7 @@ mod tests {
             let text = [rng.choice(parts).unwrap(), rng.choice(parts).unwrap(), number].concat().into_bytes();
             let numbering = rng.choice(numberings).unwrap();
             let preference = rng.choice([None, Some(Preference::National), Some(Preference::International)]).unwrap();
-            assert_eq!(parse(numbering, &text, preference), numbering.parse(&text, preference));
+            assert_eq!(parse(numbering, &text, preference, Edition::Present), numbering.parse(&text, preference));
             assert_eq!(clue(numbering, &text), numbering.clue(&text));
         }
     }

@@ -8,8 +8,9 @@ use std::str::FromStr;
 use rlibphonenumber::{NumberLengthType, PHONE_NUMBER_UTIL, PhoneNumber, PhoneNumberFormat, PhoneNumberType, Region};
 use tidewater_model::VertexId;
 
+use crate::Edition;
 use crate::convention::Clue;
-use crate::notation::{Unwrapped, unwrap};
+use crate::notation::{Unwrapped, look_alike, unwrap};
 use crate::strict::{plain_id, whole_number};
 
 /// ANONYMOUS, RESTRICTED, UNAVAILABLE, UNKNOWN, BLOCKED, PRIVATE and WITHHELD, as carriers spell them on a keypad.
@@ -57,6 +58,12 @@ pub enum NumberFlaw {
     ShortCode,
     /// A spreadsheet has dropped its last digits.
     Rounded,
+    /// It is an IP address, a MAC address or a date, whose digits would pass for a number.
+    LookAlike,
+    /// It begins with the octet that gives its type in signalling.
+    Undecoded,
+    /// It is fifteen bare digits, which no subscriber has in the country that they would be of.
+    Imsi,
     /// It is no phone number.
     Other,
 }
@@ -88,6 +95,14 @@ impl NumberFlaw {
             }
             Self::Rounded => {
                 "a whole number any more: a spreadsheet has rounded it to scientific notation (export the column as text)"
+            }
+            Self::LookAlike => "a phone number, but an IP address, a MAC address or a date",
+            Self::Undecoded => {
+                "a phone number, but an undecoded address: the octet 91 or 81 for its type of number, and then BCD digits. \
+                 Decode it first, or write it with a + if it is a number"
+            }
+            Self::Imsi => {
+                "a phone number, since it is too long for its country, as an IMSI would be. Write it with a + if it is one"
             }
             Self::Other => "a whole phone number",
         }
@@ -153,7 +168,29 @@ impl Numbering {
     /// The subscriber that a text names. Without a `preference`, one that has two readings is refused.
     #[inline]
     pub fn parse(self, text: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
-        self.parse_id(text).unwrap_or_else(|| self.parse_written(text, preference))
+        self.parse_id(text).unwrap_or_else(|| self.parse_by(Edition::Present, text, preference))
+    }
+
+    /// The same by any edition's rules, for a text that is no [id](Self::parse_id).
+    pub(crate) fn parse_by(
+        self,
+        edition: Edition,
+        text: &[u8],
+        preference: Option<Preference>,
+    ) -> Result<VertexId, NumberFlaw> {
+        let parsed = self.parse_written(text, preference);
+        if edition != Edition::Present {
+            return parsed;
+        }
+        let Ok(Unwrapped { text: written, .. }) = unwrap(text) else { return parsed };
+        // Danes and Norwegians write their numbers in pairs, which may have dots between them.
+        let is_in_pairs = || written.split('.').all(|group| group.len() == 2);
+        match parsed {
+            _ if look_alike(&written) && !(is_in_pairs() && parsed.is_ok_and(is_valid)) => Err(NumberFlaw::LookAlike),
+            _ if matches!(self, Self::National(_)) && is_undecoded(&written) => Err(NumberFlaw::Undecoded),
+            Ok(id) if matches!(self, Self::National(_)) && is_imsi(&written, id) => Err(NumberFlaw::Imsi),
+            parsed => parsed,
+        }
     }
 
     /// `None` unless the text is digits that this numbering takes as they stand.
@@ -305,6 +342,31 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
         Preference::National => Ok(national),
         Preference::International => Ok(international),
     }
+}
+
+fn is_valid(id: VertexId) -> bool {
+    possible(&format!("+{id}"), None).is_some_and(|number| number.is_valid())
+}
+
+/// The octets 91 and 81 are also the codes of India and Japan, whose subscribers have ten digits at most. Only their
+/// service numbers are longer.
+fn is_undecoded(written: &str) -> bool {
+    const SUBSCRIBER_DIGITS_MAX: u32 = 12;
+    let digits = || whole_number(&Vec::from_iter(written.bytes().filter(u8::is_ascii_digit)));
+    (written.starts_with("91") || written.starts_with("81"))
+        && digits().is_some_and(|id| id.ilog10() >= SUBSCRIBER_DIGITS_MAX && !is_valid(id))
+}
+
+/// An IMSI begins with a country code of another kind, which is often some other country's for calls.
+fn is_imsi(written: &str, id: VertexId) -> bool {
+    const IMSI_DIGITS: usize = 15;
+    let fits_no_line = |number: PhoneNumber| {
+        let kind = PhoneNumberType::FixedLineOrMobile;
+        PHONE_NUMBER_UTIL.is_possible_number_for_type_with_reason(&number, kind).is_err() && !number.is_valid()
+    };
+    written.len() == IMSI_DIGITS
+        && plain_id(written.as_bytes()) == Some(id)
+        && possible(&format!("+{id}"), None).is_some_and(fits_no_line)
 }
 
 /// Whether the digits are a valid mobile of the region that has lost its zero, and no valid number after a plus.

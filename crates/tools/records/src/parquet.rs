@@ -10,26 +10,26 @@ use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
+use tidewater_model::Time;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::arrow_schema::duration_scale;
 use crate::convention::Clue;
-use crate::first_times::FirstTimes;
-use crate::mapping::{FIELDS, Value, clues};
+use crate::first_times::{FirstTimes, Spoilt};
+use crate::mapping::{FIELDS, ID, TIME, Value, clues};
 use crate::read_ahead::{BLOCK_ROWS, Block};
 use crate::time::DAY_SECONDS;
-use crate::{Edition, Error, FieldMapping, Flaw, Mapping, Numbering, Place, Preference, Row, number_cache};
+use crate::{Edition, Error, FieldMapping, Mapping, Numbering, Place, Preference, Row, number_cache};
 
 const DECIMAL_DIGITS_MAX: u32 = 38;
-/// Where the time, the id and the duration are among a mapping's fields.
-const TIME: usize = 3;
-const ID: usize = 4;
+/// Where the duration is among a mapping's fields.
 const DURATION: usize = FIELDS - FieldMapping::COUNT;
 
 /// Cuts a Parquet file into blocks of cells.
 pub(crate) struct ParquetRows {
     reader: SerializedFileReader<File>,
     mapping: Arc<Mapping>,
+    names: Arc<[String]>,
     indexes: [Option<usize>; FIELDS],
     /// What the durations count, if the file says so.
     duration_kind: Option<Kind>,
@@ -44,6 +44,8 @@ pub(crate) struct ParquetRows {
 
 struct ParquetBlock {
     mapping: Arc<Mapping>,
+    /// Of all the file's columns.
+    names: Arc<[String]>,
     file_hash: u64,
     rows_before: u64,
     rows: usize,
@@ -79,7 +81,11 @@ enum Kind {
     Uuid,
     Timestamp {
         ticks_per_second: i64,
-        is_utc: bool,
+        is_utc: Option<bool>,
+    },
+    /// Since midnight.
+    TimeOfDay {
+        ticks_per_second: i64,
     },
     /// Days since 1970.
     Date,
@@ -96,19 +102,24 @@ impl ParquetRows {
         let schema = reader.metadata().file_metadata().schema_descr();
         let names = Vec::from_iter(schema.columns().iter().map(|column| column.path().string()));
         let indexes = mapping.locate(&names, false)?;
+        let mut mapping = mapping.clone();
+        mapping.partition.yield_to(indexes);
         if let Some(time) = indexes[TIME].filter(|_| mapping.needs_times && mapping.time_format.zone.is_none())
-            && let Some(Kind::Timestamp { is_utc: false, .. }) = Kind::of(&schema.column(time))
+            && let Some(Kind::Timestamp { is_utc: Some(false), .. }) = Kind::of(&schema.column(time))
         {
             return Err(Error::NoZone(names[time].clone()));
         }
-        let duration = indexes[DURATION].filter(|_| mapping.edition == Edition::Present);
+        let duration = indexes[DURATION].filter(|_| mapping.edition != Edition::Earlier);
         let scale = duration.map(|column| duration_scale(reader.metadata().file_metadata(), column)).transpose()?;
+        // A column that knows its unit is read as seconds.
+        mapping.fields.duration_unit = mapping.fields.duration_unit.filter(|_| scale.flatten().is_none());
         Ok(Self {
             indexes,
             duration_kind: scale.flatten().map(|scale| Kind::Decimal { scale }),
             reader,
-            mapping: Arc::new(mapping.clone()),
-            file_hash,
+            file_hash: file_hash ^ mapping.partition.seed(),
+            mapping: Arc::new(mapping),
+            names: names.into(),
             next_group: 0,
             columns: Default::default(),
             undecoded: 0,
@@ -129,14 +140,17 @@ impl ParquetRows {
                 column.kind = kind;
             }
             // An earlier import that named a zone found today's calls, so only one that named none is left to be known.
-            if let Some(Column { kind: Kind::Timestamp { is_utc, .. }, .. }) = &mut self.columns[TIME] {
-                *is_utc |= self.mapping.edition == Edition::Earlier;
+            if let Some(Column { kind: Kind::Timestamp { is_utc, .. }, .. }) = &mut self.columns[TIME]
+                && self.mapping.edition == Edition::Earlier
+            {
+                *is_utc = Some(true);
             }
             self.undecoded = group.metadata().num_rows().try_into().map_err(ParquetError::from)?;
             self.next_group += 1;
         }
         let mut block = ParquetBlock {
             mapping: Arc::clone(&self.mapping),
+            names: Arc::clone(&self.names),
             file_hash: self.file_hash,
             rows_before: self.rows_cut,
             rows: BLOCK_ROWS.min(self.undecoded),
@@ -153,12 +167,14 @@ impl ParquetRows {
 
 impl ParquetBlock {
     fn values(&self, index: usize) -> [Value<'_>; FIELDS] {
-        self.columns.each_ref().map(|cells| match cells.as_ref().map(|cells| &cells[index]) {
+        let mut values = self.columns.each_ref().map(|cells| match cells.as_ref().map(|cells| &cells[index]) {
             Some(Cell::Number(value)) => *value,
             Some(Cell::Text(text)) => Value::text(text.data()),
             Some(Cell::Uuid(uuid)) => Value::Text(uuid.text.as_bytes()),
             None => Value::Missing,
-        })
+        });
+        self.mapping.partition.fill(&mut values);
+        values
     }
 }
 
@@ -181,8 +197,8 @@ impl Block for ParquetBlock {
         clues(self.values(index), |text| number_cache::clue(numbering, text))
     }
 
-    fn check_time(&self, index: usize, first_times: &mut FirstTimes) -> Result<(), Flaw> {
-        first_times.check(&self.mapping, self.values(index))
+    fn check_time(&self, index: usize, time: Time, first_times: &mut FirstTimes) -> Result<(), Spoilt> {
+        first_times.check(&self.mapping, self.values(index), time, &self.names)
     }
 
     fn text(&self, index: usize) -> String {
@@ -217,15 +233,22 @@ impl Kind {
     fn of(column: &ColumnDescriptor) -> Option<Self> {
         use ConvertedType::*;
         let timestamp = |ticks_per_second, is_utc| Some(Self::Timestamp { ticks_per_second, is_utc });
+        let per_second = |unit: &TimeUnit| match unit {
+            TimeUnit::MILLIS => 1_000,
+            TimeUnit::MICROS => 1_000_000,
+            TimeUnit::NANOS => 1_000_000_000,
+        };
         match (column.converted_type(), column.logical_type_ref()) {
             _ if column.max_rep_level() > 0 => None,
-            (_, Some(LogicalType::Timestamp(time))) => match time.unit {
-                TimeUnit::MILLIS => timestamp(1_000, time.is_adjusted_to_u_t_c),
-                TimeUnit::MICROS => timestamp(1_000_000, time.is_adjusted_to_u_t_c),
-                TimeUnit::NANOS => timestamp(1_000_000_000, time.is_adjusted_to_u_t_c),
-            },
-            (TIMESTAMP_MILLIS, _) => timestamp(1_000, true),
-            (TIMESTAMP_MICROS, _) => timestamp(1_000_000, true),
+            (_, Some(LogicalType::Timestamp(time))) => {
+                timestamp(per_second(&time.unit), Some(time.is_adjusted_to_u_t_c))
+            }
+            // These are meant for UTC, but older writers had nothing else for local times.
+            (TIMESTAMP_MILLIS, _) => timestamp(1_000, None),
+            (TIMESTAMP_MICROS, _) => timestamp(1_000_000, None),
+            (_, Some(LogicalType::Time(time))) => Some(Self::TimeOfDay { ticks_per_second: per_second(&time.unit) }),
+            (TIME_MILLIS, _) => Some(Self::TimeOfDay { ticks_per_second: 1_000 }),
+            (TIME_MICROS, _) => Some(Self::TimeOfDay { ticks_per_second: 1_000_000 }),
             (_, Some(LogicalType::Uuid)) => Some(Self::Uuid),
             (DATE, _) => Some(Self::Date),
             (DECIMAL, _) => u32::try_from(column.type_scale())
@@ -248,7 +271,12 @@ impl Kind {
             Self::Timestamp { ticks_per_second, is_utc } => {
                 Value::Timestamp { seconds: signed.div_euclid(ticks_per_second), is_utc }
             }
-            Self::Date => Value::Timestamp { seconds: signed.saturating_mul(DAY_SECONDS), is_utc: false },
+            Self::Date => Value::Timestamp { seconds: signed.saturating_mul(DAY_SECONDS), is_utc: Some(false) },
+            Self::TimeOfDay { ticks_per_second } => {
+                let seconds = signed / ticks_per_second;
+                let text = format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+                return Cell::Text(text.as_str().into());
+            }
             Self::Decimal { scale } => return decimal(signed.into(), scale),
         })
     }
@@ -284,9 +312,9 @@ impl Column {
             ColumnReader::Int64ColumnReader(reader) => {
                 cells(reader, rows, defined, |value| kind.cell(value, value.cast_unsigned()))?
             }
-            // Spark's timestamps.
+            // Spark's timestamps are UTC, and Impala's are local.
             ColumnReader::Int96ColumnReader(reader) => cells(reader, rows, defined, |value| {
-                Cell::Number(Value::Timestamp { seconds: value.to_seconds(), is_utc: true })
+                Cell::Number(Value::Timestamp { seconds: value.to_seconds(), is_utc: None })
             })?,
             // pandas turns a column of integers into these if one is missing.
             ColumnReader::DoubleColumnReader(reader) => {

@@ -8,10 +8,11 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, LazyLock};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tidewater_model::Time;
 
 use crate::convention::Clue;
-use crate::first_times::FirstTimes;
-use crate::{Error, Flaw, Numbering, Preference, Row};
+use crate::first_times::{FirstTimes, Spoilt};
+use crate::{Error, Numbering, Preference, Row};
 
 /// Enough to outweigh the waking of two threads, and few enough for the decoded rows to stay in a core's cache.
 pub(crate) const BLOCK_ROWS: usize = 4096;
@@ -35,7 +36,7 @@ pub(crate) trait Block: Send + Sync {
     /// What its caller and its callee show of how the file writes numbers.
     fn clues(&self, index: usize, numbering: Numbering) -> [Option<Clue>; 2];
 
-    fn check_time(&self, index: usize, first_times: &mut FirstTimes) -> Result<(), Flaw>;
+    fn check_time(&self, index: usize, time: Time, first_times: &mut FirstTimes) -> Result<(), Spoilt>;
 
     fn text(&self, index: usize) -> String;
 }

@@ -9,6 +9,8 @@ use crate::{Error, FieldMapping};
 const SECONDS_MAX: u64 = u16::MAX as u64;
 /// A call or two may really have been left open for longer.
 const TOO_LONG_CALLS_MIN: u64 = 3;
+/// And as many may have lasted under a second.
+const SHORT_CALLS_MIN: u64 = 3;
 
 /// What one good row shows of its file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +25,7 @@ pub(crate) struct Signs {
 pub(crate) struct DurationSigns {
     is_too_long: bool,
     is_whole_thousands: bool,
+    is_under_a_second: bool,
     notation: Notation,
 }
 
@@ -56,7 +59,8 @@ impl DurationSigns {
             _ => Notation::HardlyGrouped,
         };
         let is_whole_thousands = seconds > 0 && seconds.is_multiple_of(1000);
-        let signs = Self { is_too_long: seconds > SECONDS_MAX, is_whole_thousands, notation };
+        let signs =
+            Self { is_too_long: seconds > SECONDS_MAX, is_whole_thousands, is_under_a_second: seconds == 0, notation };
         (seconds > 0 || fraction.len() > 1 || matches!(fraction, [b'1'..=b'9'])).then_some(signs)
     }
 }
@@ -69,6 +73,7 @@ pub(crate) struct Survey {
     durations: u64,
     too_long: u64,
     whole_thousands: u64,
+    under_a_second: u64,
     short_without_point: u64,
     maybe_grouped: u64,
     has_ungrouped: bool,
@@ -79,10 +84,11 @@ impl Survey {
     pub(crate) fn add(&mut self, signs: Signs) {
         let lacks = self.lacks.get_or_insert(signs.lacks);
         lacks.iter_mut().zip(signs.lacks).for_each(|(all, this)| *all &= this);
-        if let Some(DurationSigns { is_too_long, is_whole_thousands, notation }) = signs.duration {
+        if let Some(DurationSigns { is_too_long, is_whole_thousands, is_under_a_second, notation }) = signs.duration {
             self.durations += 1;
             self.too_long += u64::from(is_too_long);
             self.whole_thousands += u64::from(is_whole_thousands);
+            self.under_a_second += u64::from(is_under_a_second);
             self.short_without_point += u64::from(notation == Notation::ShortWithoutPoint);
             self.has_ungrouped |= notation == Notation::Ungrouped;
             self.maybe_grouped += u64::from(notation == Notation::MaybeGrouped);
@@ -95,12 +101,18 @@ impl Survey {
         if let Some(((name, option), _)) = named.into_iter().find(|&(_, is_lacking)| is_lacking) {
             return Err(Error::NoMember { name: name.unwrap_or_default().into(), option });
         }
+        if fields.duration_unit.is_some() {
+            return Ok(());
+        }
         let Self { durations, too_long, whole_thousands, short_without_point, maybe_grouped, .. } = *self;
         let name = || fields.duration.clone().unwrap_or_default();
         let are_many_too_long = too_long >= TOO_LONG_CALLS_MIN && too_long > durations / 10;
         let are_scaled = too_long > 0 && durations > 1 && whole_thousands == durations;
         if are_many_too_long || are_scaled {
             return Err(Error::DurationUnit(name()));
+        }
+        if durations >= SHORT_CALLS_MIN && self.under_a_second == durations {
+            return Err(Error::DurationFractions(name()));
         }
         if short_without_point.min(maybe_grouped) > 0 && !self.has_ungrouped {
             return Err(Error::DurationNotation(name()));

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
+use tidewater_model::Time;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::convention::Clue;
-use crate::first_times::FirstTimes;
+use crate::first_times::{FirstTimes, Spoilt};
 use crate::lines::Lines;
 use crate::preamble::{Line, Preamble};
 use crate::read_ahead::{BLOCK_ROWS, Block};
@@ -35,6 +36,8 @@ pub(crate) struct Format {
 
 struct TextBlock {
     format: Arc<Format>,
+    /// Of the rows' fingerprints.
+    seed: u64,
     bytes: Vec<u8>,
     lines: Vec<(Place, Range<usize>)>,
     /// The line that has no line end, if this block has the end of such a file.
@@ -51,6 +54,7 @@ impl TextRows {
     pub(crate) fn next_block(&mut self) -> Result<Option<Arc<dyn Block>>, Error> {
         let mut block = TextBlock {
             format: Arc::clone(&self.format),
+            seed: self.format.decoder.mapping().partition.seed(),
             bytes: Vec::with_capacity(BLOCK_BYTES),
             lines: Vec::with_capacity(BLOCK_ROWS),
             unfinished: None,
@@ -99,20 +103,22 @@ impl Block for TextBlock {
                 Some(false) => Err(Flaw::OtherHeader),
                 None => Err(flaw),
             },
-            Ok(_) if begins_like_a_comment(line) && decoder.edition() == Edition::Present => Err(Flaw::Commented),
+            Ok(_) if begins_like_a_comment(line) && decoder.mapping().edition != Edition::Earlier => {
+                Err(Flaw::Commented)
+            }
             call => call,
         };
         let place = self.lines[index].0;
         let is_whole = self.unfinished != Some(place) || (self.format.decoder.notices_truncation() && call.is_ok());
-        Some(Row::new(place, call, !is_whole, xxh3_64(line)))
+        Some(Row::new(place, call, !is_whole, xxh3_64_with_seed(line, self.seed)))
     }
 
     fn clues(&self, index: usize, numbering: Numbering) -> [Option<Clue>; 2] {
         self.format.decoder.clues(self.line(index), numbering)
     }
 
-    fn check_time(&self, index: usize, first_times: &mut FirstTimes) -> Result<(), Flaw> {
-        self.format.decoder.check_time(self.line(index), first_times)
+    fn check_time(&self, index: usize, time: Time, first_times: &mut FirstTimes) -> Result<(), Spoilt> {
+        self.format.decoder.check_time(self.line(index), time, first_times)
     }
 
     fn text(&self, index: usize) -> String {

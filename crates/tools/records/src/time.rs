@@ -5,14 +5,16 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use chrono::format::{Item, Parsed, StrftimeItems, parse};
-use chrono::{DateTime, FixedOffset, NaiveDate, NaiveTime};
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use chrono::format::{Fixed, Item, Parsed, StrftimeItems, parse, parse_and_remainder};
+use chrono::{DateTime, NaiveDate, NaiveTime};
 use tidewater_model::Time;
 
 use crate::decimal::{exact_whole_number, is_rounded};
 use crate::strict::whole_number;
+use crate::{Edition, Zone};
 
+/// The start of 1980. No call record that anybody has is older.
+pub const PLAUSIBLE_TIME_MIN: Time = 315_532_800;
 pub(crate) const DAY_SECONDS: i64 = 86_400;
 /// The day that a spreadsheet gives to 1 January 1970.
 const SPREADSHEET_EPOCH_DAY: f64 = 25_569.0;
@@ -22,6 +24,21 @@ const NTP_EPOCH_SECONDS: i128 = 2_208_988_800;
 const PRESENT_NTP_SECONDS: Range<i128> = 3_786_825_600..4_102_444_800;
 /// The Unix seconds from 2001 on.
 const MODERN_SECONDS: Range<i128> = 1_000_000_000..1 << Time::BITS;
+/// The years in which a small count is taken for a day.
+const YEARS: Range<i128> = 2010..2035;
+/// The same years, as days are counted from 1970, by a spreadsheet, and by astronomers and SQLite.
+const UNIX_DAYS: Range<i128> = 14_610..23_741;
+const SPREADSHEET_DAYS: Range<i128> = 40_179..49_310;
+const JULIAN_DAYS: Range<i128> = 2_455_197..2_464_328;
+
+pub(crate) const NO_EPOCH: &str = "in a known zone: it is a count or a timestamp that does not say whether it is UTC, and a \
+    zone was given. Give --epoch utc if it is Unix time or Spark's, or --epoch local if it follows the zone's own clock";
+const TOO_EARLY: &str = "a time in that zone, but a count that ends before 1980 (give --epoch utc if that is right)";
+const NO_ZONE: &str = "a time with its offset from UTC (give one for all with --utc-offset, or name a --time-zone)";
+const ABBREVIATION: &str =
+    "a time whose zone is known: its abbreviation must be the one that --time-zone had at that time";
+const JOINED: &str = "a time of day that makes a whole time with its --date (a --time-format describes both, with a space \
+    between them, as in \"%d/%m/%Y %H:%M:%S\")";
 
 /// What a time counts, if it is a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +52,8 @@ pub enum TimeUnit {
     NtpSeconds,
     /// Days since the end of 1899 by a local clock, with the time of day as their fraction.
     SpreadsheetDays,
+    /// Days since 1970, as Kafka Connect and Avro write a date. They begin at midnight in UTC, unless there is a zone.
+    Days,
 }
 
 impl FromStr for TimeUnit {
@@ -48,42 +67,29 @@ impl FromStr for TimeUnit {
             "nanoseconds" => Ok(Self::Nanoseconds),
             "ntp-seconds" => Ok(Self::NtpSeconds),
             "spreadsheet-days" => Ok(Self::SpreadsheetDays),
-            _ => Err("it is seconds, milliseconds, microseconds, nanoseconds, ntp-seconds or spreadsheet-days"),
+            "days" => Ok(Self::Days),
+            _ => Err("it is seconds, milliseconds, microseconds, nanoseconds, ntp-seconds, days or spreadsheet-days"),
         }
     }
 }
 
-/// The clock by which local times were written.
-#[derive(Clone, Debug)]
-pub struct Zone(TimeZone);
+/// From whose midnight a time runs that is a count, and does not say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Epoch {
+    /// That of UTC, as Unix time does.
+    Utc,
+    /// That of the zone's own clock, as when a database sends a time without its zone.
+    Local,
+}
 
-impl Zone {
-    /// A zone that is always so far ahead of UTC, written like `+01:00`.
-    pub fn at_offset(text: &str) -> Result<Self, &'static str> {
-        let offset = text.parse::<FixedOffset>().ok().and_then(|it| Offset::from_seconds(it.local_minus_utc()).ok());
-        let offset = offset.ok_or("an offset is written like +00:00 or -05:00; for a zone's name, give --time-zone")?;
-        Ok(Self(TimeZone::fixed(offset)))
-    }
+impl FromStr for Epoch {
+    type Err = &'static str;
 
-    /// A zone of this machine's time zone database, such as `Europe/London`.
-    pub fn named(name: &str) -> Result<Self, &'static str> {
-        let unknown =
-            "this machine's time zone database (tzdata) has no such zone; a name is written like Europe/London";
-        TimeZone::get(name).map(Self).map_err(|_| unknown)
-    }
-
-    /// From the seconds since 1970 by this zone's clock.
-    fn to_utc(&self, local: i64) -> Result<Time, &'static str> {
-        if let Ok(offset) = self.0.to_fixed_offset() {
-            return seconds(local.saturating_sub(offset.seconds().into()));
-        }
-        let clock = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local).map_err(|_| OUT_OF_RANGE)?);
-        match self.0.to_ambiguous_timestamp(clock).offset() {
-            AmbiguousOffset::Unambiguous { offset } => seconds(local - i64::from(offset.seconds())),
-            AmbiguousOffset::Gap { .. } => Err("a time in that zone, whose clocks skipped it when they went forward"),
-            AmbiguousOffset::Fold { .. } => Err(
-                "one time: it is ambiguous, since that zone's clocks went back and showed it twice (add its offset)",
-            ),
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "utc" => Ok(Self::Utc),
+            "local" => Ok(Self::Local),
+            _ => Err("it is utc or local"),
         }
     }
 }
@@ -96,10 +102,6 @@ impl FromStr for TimePattern {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        // The library would pass over a zone's name, and the time would be wrong by that zone's offset.
-        if text.contains("%Z") {
-            return Err("a zone's name cannot be read; write it into the pattern as it stands, and give --utc-offset");
-        }
         let items = StrftimeItems::new(text).parse_to_owned();
         items.map(Self).map_err(|_| "a pattern is written as for strftime, such as \"%d/%m/%Y %H:%M:%S\"")
     }
@@ -118,20 +120,37 @@ static USUAL_PATTERNS: LazyLock<Vec<TimePattern>> = LazyLock::new(|| {
     all.map(|pattern| pattern.parse().expect("it is valid")).collect()
 });
 
+/// What PostgreSQL, FreeRADIUS and `date` write. Earlier [editions](Edition) read none of these.
+static ABBREVIATED_PATTERNS: LazyLock<[TimePattern; 3]> = LazyLock::new(|| {
+    let all = ["%Y-%m-%d %H:%M:%S%.f %Z", "%b %d %Y %H:%M:%S %Z", "%a %b %d %H:%M:%S %Z %Y"];
+    all.map(|pattern| pattern.parse().expect("it is valid"))
+});
+
 /// A time as a pattern has read it.
-struct Clock {
-    /// Since 1970, by the writer's clock.
-    seconds: i64,
-    /// That clock's, if the text says.
-    offset: Option<i32>,
+/// Each has its seconds since 1970 by the writer's clock.
+enum Clock {
+    AtOffset(i64, i32),
+    /// With a zone's letters, which mean different zones in different countries.
+    Abbreviated(i64, String),
+    Local(i64),
+    Counted(i64),
 }
 
 impl TimePattern {
     fn read(&self, text: &str) -> Option<Clock> {
         let mut parsed = Parsed::new();
-        parse(&mut parsed, text, self.0.iter()).ok()?;
+        // The library would pass over a zone's abbreviation.
+        let mut parts = self.0.split(|item| *item == Item::Fixed(Fixed::TimezoneName));
+        let rest = parse_and_remainder(&mut parsed, text, parts.next()?.iter()).ok()?;
+        let abbreviation = match parts.next() {
+            Some(items) => {
+                let (name, rest) = rest.split_at(rest.find([' ', ')', ']']).unwrap_or(rest.len()));
+                parse(&mut parsed, rest, items.iter()).ok().map(|()| Some(name))?
+            }
+            None => rest.is_empty().then_some(None)?,
+        };
         if let Some(seconds) = parsed.timestamp() {
-            return Some(Clock { seconds, offset: Some(0) });
+            return Some(if parsed.offset().is_some() { Clock::AtOffset(seconds, 0) } else { Clock::Counted(seconds) });
         }
         if parsed.hour_mod_12().is_some() && parsed.minute().is_none() {
             parsed.set_minute(0).ok()?;
@@ -139,7 +158,12 @@ impl TimePattern {
         let time = if parsed.minute().is_some() { parsed.to_naive_time().ok()? } else { NaiveTime::MIN };
         // `%Y` also matches the first two digits of 14/05/26, which are no year.
         let date = parsed.to_naive_date().ok().filter(|_| parsed.year().is_none_or(|year| year >= 1000))?;
-        Some(Clock { seconds: date.and_time(time).and_utc().timestamp(), offset: parsed.offset() })
+        let local = date.and_time(time).and_utc().timestamp();
+        Some(match (parsed.offset(), abbreviation) {
+            (Some(offset), _) => Clock::AtOffset(local, offset),
+            (None, Some(name)) => Clock::Abbreviated(local, name.into()),
+            (None, None) => Clock::Local(local),
+        })
     }
 }
 
@@ -150,78 +174,112 @@ pub struct TimeFormat {
     pub unit: Option<TimeUnit>,
     /// Of those that are written without an offset. They are refused if this is not given.
     pub zone: Option<Zone>,
+    /// Whether the zone also holds for counts, and for timestamps that do not say. With a zone and without this, those
+    /// are refused.
+    pub epoch: Option<Epoch>,
     /// If this is given, every time must match it. Otherwise Unix times and RFC 3339 are understood.
     pub pattern: Option<TimePattern>,
 }
 
 impl TimeFormat {
-    #[inline]
     /// Reads one time. The error says what was expected.
     pub fn parse(&self, text: &[u8]) -> Result<Time, &'static str> {
+        self.parse_by(Edition::Present, text)
+    }
+
+    #[inline]
+    pub(crate) fn parse_by(&self, edition: Edition, text: &[u8]) -> Result<Time, &'static str> {
         match whole_number(text) {
             Some(count) if self.pattern.is_none() => self.count(count.into()),
-            _ => self.parse_text(str::from_utf8(text).map_err(|_| self.expected())?),
+            _ => self.parse_text(edition, str::from_utf8(text).map_err(|_| self.expected())?),
         }
     }
 
-    fn parse_text(&self, text: &str) -> Result<Time, &'static str> {
+    /// Reads a date and a time of day as one text, with a space between them.
+    pub(crate) fn parse_apart(&self, date: &str, clock: &str) -> Result<Time, &'static str> {
+        // A database gives a date the time of midnight, and a spreadsheet takes the zero from 091520.
+        let midnight = |suffix| date.strip_suffix(suffix);
+        let date = [" 00:00:00", "T00:00:00", " 00:00:00.000"].into_iter().find_map(midnight).unwrap_or(date);
+        let zero = if clock.len() % 2 == 1 && whole_number(clock.as_bytes()).is_some() { "0" } else { "" };
+        let text = format!("{date} {zero}{clock}");
+        match &self.pattern {
+            Some(pattern) => self.placed(pattern.read(&text).ok_or(JOINED)?),
+            None => self.placed(usual_clock(Edition::Present, &text).ok_or(JOINED)?),
+        }
+    }
+
+    fn parse_text(&self, edition: Edition, text: &str) -> Result<Time, &'static str> {
         if let Some(pattern) = &self.pattern {
             // pandas gives 20260514081520 a point, if another row has no time.
-            return self.placed(pattern.read(text).or_else(|| pattern.read(&exact_whole_number(text)?.to_string())));
+            let clock = pattern.read(text).or_else(|| pattern.read(&exact_whole_number(text)?.to_string()));
+            return self.placed(clock.ok_or_else(|| self.expected_for(text))?);
         }
         if let Ok(time) = DateTime::parse_from_rfc3339(text) {
             return seconds(time.timestamp());
         }
-        if text.contains(':') {
-            return self.parse_usual(text);
-        }
-        if let Some(count) = whole_part(text) {
-            return match self.unit {
-                Some(TimeUnit::SpreadsheetDays) => self.days(text.replace(',', ".").parse().map_err(|_| OUT_OF_RANGE)?),
-                _ => self.count(count.into()),
-            };
-        }
-        if is_rounded(text) {
-            return Err("a whole time: it is in scientific notation, and may have been rounded, as spreadsheets do");
-        }
-        self.parse_usual(text)
-    }
-
-    fn parse_usual(&self, text: &str) -> Result<Time, &'static str> {
-        let usual = |text: &str| USUAL_PATTERNS.iter().find_map(|pattern| pattern.read(text));
-        self.placed(usual(&without_decoration(text)).or_else(|| as_in_mail(text)))
-    }
-
-    fn placed(&self, clock: Option<Clock>) -> Result<Time, &'static str> {
-        match (clock.ok_or_else(|| self.expected())?, &self.zone) {
-            (Clock { seconds: local, offset: Some(offset) }, _) => seconds(local - i64::from(offset)),
-            (Clock { seconds: local, offset: None }, Some(zone)) => zone.to_utc(local),
-            (Clock { offset: None, .. }, None) => {
-                Err("a time with its offset from UTC (give one for all with --utc-offset, or name a --time-zone)")
+        if !text.contains(':') {
+            if let Some(count) = whole_part(text) {
+                return match self.unit {
+                    Some(TimeUnit::SpreadsheetDays | TimeUnit::Days) => {
+                        self.days(text.replace(',', ".").parse().map_err(|_| OUT_OF_RANGE)?)
+                    }
+                    _ => self.count(count.into()),
+                };
             }
+            if is_rounded(text) {
+                return Err(
+                    "a whole time: it is in scientific notation, and may have been rounded, as spreadsheets do",
+                );
+            }
+        }
+        self.placed(usual_clock(edition, text).ok_or_else(|| self.expected_for(text))?)
+    }
+
+    fn placed(&self, clock: Clock) -> Result<Time, &'static str> {
+        let at_offset = |local: i64, offset: i32| seconds(local - i64::from(offset));
+        match clock {
+            Clock::AtOffset(local, offset) => at_offset(local, offset),
+            Clock::Abbreviated(local, name) => {
+                let in_zone = self.zone.as_ref().and_then(|zone| zone.offset_called(&name, local));
+                at_offset(local, in_zone.or(["UTC", "GMT", "Z"].contains(&&*name).then_some(0)).ok_or(ABBREVIATION)?)
+            }
+            Clock::Local(local) => self.zone.as_ref().ok_or(NO_ZONE)?.to_utc(local),
+            Clock::Counted(count) => self.counted(count),
         }
     }
 
     #[inline]
     pub(crate) fn count(&self, count: i128) -> Result<Time, &'static str> {
         if let Some(pattern) = &self.pattern {
-            return self.placed(pattern.read(&count.to_string()));
+            return self.placed(pattern.read(&count.to_string()).ok_or(self.expected())?);
         }
-        let seconds = match self.unit {
+        let Some(seconds) = self.seconds_in(count) else { return self.days(count as f64) };
+        let seconds = Time::try_from(seconds).map_err(|_| resemblance(count).unwrap_or(self.expected()))?;
+        self.counted(seconds.into()).map_err(|expected| {
+            // The zone may have been given for a date or a day, which is then the better advice.
+            let day = small_count_resemblance(count).filter(|_| self.unit.is_none());
+            self.doubt(count, true).or(day).unwrap_or(if seconds < PLAUSIBLE_TIME_MIN { TOO_EARLY } else { expected })
+        })
+    }
+
+    /// Since 1970, unless it counts days.
+    #[inline]
+    fn seconds_in(&self, count: i128) -> Option<i128> {
+        Some(match self.unit {
             None | Some(TimeUnit::Seconds) => count,
             Some(TimeUnit::Milliseconds) => count.div_euclid(1_000),
             Some(TimeUnit::Microseconds) => count.div_euclid(1_000_000),
             Some(TimeUnit::Nanoseconds) => count.div_euclid(1_000_000_000),
             Some(TimeUnit::NtpSeconds) => count - NTP_EPOCH_SECONDS,
-            Some(TimeUnit::SpreadsheetDays) => return self.days(count as f64),
-        };
-        seconds.try_into().map_err(|_| resemblance(count).unwrap_or(self.expected()))
+            Some(TimeUnit::SpreadsheetDays | TimeUnit::Days) => return None,
+        })
     }
 
     fn days(&self, days: f64) -> Result<Time, &'static str> {
+        let epoch_day = if self.unit == Some(TimeUnit::Days) { 0.0 } else { SPREADSHEET_EPOCH_DAY };
         // A spreadsheet rounds the fraction, so the nearest second is the one that was meant.
-        let local = ((days - SPREADSHEET_EPOCH_DAY) * DAY_SECONDS as f64).round();
-        self.placed(Some(Clock { seconds: local as i64, offset: None }))
+        let local = ((days - epoch_day) * DAY_SECONDS as f64).round() as i64;
+        if self.unit == Some(TimeUnit::Days) { self.local(local) } else { self.placed(Clock::Local(local)) }
     }
 
     /// From the seconds since 1970 by a local clock, which is taken for UTC unless there is a zone.
@@ -229,8 +287,28 @@ impl TimeFormat {
         self.zone.as_ref().map_or(seconds(local), |zone| zone.to_utc(local))
     }
 
-    /// Why a number that can be read as a time is most unlikely to be meant so. Small counts are not doubted, since a
-    /// graph may count its times from 1. A date with an hour is doubted only `in_file`, since from 2033 on it is
+    /// From seconds since 1970 that do not say by which clock. Some give a zone because theirs are local, and others
+    /// because the calls were made there, so to apply it would be as wrong as to ignore it.
+    #[inline]
+    pub(crate) fn counted(&self, count: i64) -> Result<Time, &'static str> {
+        match (&self.zone, self.epoch) {
+            (Some(zone), None) if !zone.is_utc() => Err(NO_EPOCH),
+            (zone, Some(Epoch::Local)) => zone.as_ref().ok_or(NO_ZONE)?.to_utc(count),
+            _ => seconds(count),
+        }
+    }
+
+    fn expected_for(&self, text: &str) -> &'static str {
+        let is_clock = |pattern| NaiveTime::parse_from_str(text, pattern).is_ok();
+        if ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S%.f %p", "%I:%M %p"].into_iter().any(is_clock) {
+            "a whole time, but only a time of day (name the field that has its date with --date)"
+        } else {
+            self.expected()
+        }
+    }
+
+    /// Why a number that can be read as a time is most unlikely to be meant so. A count of days is not doubted
+    /// `in_file`, where the other rows show whether it is a counter's. A date with an hour is doubted only `in_file`, since from 2033 on it is
     /// also a present time, which a feed must not set aside.
     pub(crate) fn doubt(&self, count: i128, in_file: bool) -> Option<&'static str> {
         match self.unit {
@@ -239,6 +317,7 @@ impl TimeFormat {
                 "Unix seconds: it looks like a date (give --time-format \"%Y%m%d\" or \"%Y%m%d%H\", or --time-unit \
                  seconds if it is not)",
             ),
+            None if !in_file => small_count_resemblance(count),
             None if in_file && is_short_date_and_time(count) => Some(
                 "Unix seconds: it looks like a date and a time (give --time-format \"%y%m%d%H%M\", or --time-unit seconds \
                  if it is not)",
@@ -247,9 +326,10 @@ impl TimeFormat {
                 "Unix seconds: it looks like seconds since 1900 (give --time-unit ntp-seconds, or --time-unit seconds if \
                  the 2090s are right)",
             ),
-            None | Some(TimeUnit::Seconds | TimeUnit::SpreadsheetDays) => None,
+            None | Some(TimeUnit::Seconds | TimeUnit::SpreadsheetDays | TimeUnit::Days) => None,
             Some(_) => {
-                resemblance(count).filter(|_| self.count(count).is_ok_and(|it| !MODERN_SECONDS.contains(&it.into())))
+                let is_early = |seconds| (0..MODERN_SECONDS.start).contains(&seconds);
+                resemblance(count).filter(|_| self.seconds_in(count).is_some_and(is_early))
             }
         }
     }
@@ -283,13 +363,36 @@ fn resemblance(count: i128) -> Option<&'static str> {
     }
 }
 
+/// What a count before 1980 is, if it is a day or a month and not a counter.
+pub(crate) fn small_count_resemblance(count: i128) -> Option<&'static str> {
+    Some(if UNIX_DAYS.contains(&count) {
+        "Unix seconds: it looks like days since 1970 (give --time-unit days, or --time-unit seconds if 1970 is right)"
+    } else if SPREADSHEET_DAYS.contains(&count) {
+        "Unix seconds: it looks like a spreadsheet's count of days (give --time-unit spreadsheet-days, or --time-unit \
+         seconds if 1970 is right)"
+    } else if JULIAN_DAYS.contains(&count) {
+        "Unix seconds: it looks like a Julian day. Export it as a date and a time (give --time-unit seconds if 1970 is right)"
+    } else if is_date(count) {
+        "Unix seconds: it looks like a date (give --time-format \"%Y%m%d\", or --time-unit seconds if 1970 is right)"
+    } else if YEARS.contains(&(count / 100)) && (1..=12).contains(&(count % 100)) {
+        "Unix seconds: it looks like a month without its day (give the field with the whole time, or \
+         --time-unit seconds if 1970 is right)"
+    } else if YEARS.contains(&(2000 + count / 10_000)) && is_date(20_000_000 + count) {
+        "Unix seconds: it looks like a date (give --time-format \"%y%m%d\", or --time-unit seconds if 1970 is right)"
+    } else if YEARS.contains(&(count / 1000)) && (1..=366).contains(&(count % 1000)) {
+        "Unix seconds: it looks like a year and its day (give --time-format \"%Y%j\", or --time-unit seconds if 1970 is right)"
+    } else {
+        return None;
+    })
+}
+
 /// Whether the digits are a minute like 2605140815. Those before 2022 would also be Unix seconds of the 2030s.
 fn is_short_date_and_time(count: i128) -> bool {
     count >= 2_200_000_000 && is_date(20_000_000 + count / 10_000) && count / 100 % 100 < 24 && count % 100 < 60
 }
 
 /// Whether the digits are a day from 1990 to 2049, like 20260514.
-pub(crate) fn is_date(count: i128) -> bool {
+fn is_date(count: i128) -> bool {
     let day = |digits: u32| NaiveDate::from_ymd_opt((digits / 10_000).cast_signed(), digits / 100 % 100, digits % 100);
     (19_900_101..20_500_101).contains(&count) && day(count as u32).is_some()
 }
@@ -300,6 +403,14 @@ pub(crate) fn whole_part(text: &str) -> Option<u64> {
         (whole, fraction) if fraction.bytes().all(|byte| byte.is_ascii_digit()) => whole_number(whole.as_bytes()),
         _ => exact_whole_number(text),
     }
+}
+
+/// A time in any form that needs no pattern.
+fn usual_clock(edition: Edition, text: &str) -> Option<Clock> {
+    let plain = without_decoration(text);
+    let abbreviated = || ABBREVIATED_PATTERNS.iter().find_map(|pattern| pattern.read(text));
+    let usual = USUAL_PATTERNS.iter().find_map(|pattern| pattern.read(&plain)).or_else(|| as_in_mail(text));
+    usual.or_else(|| abbreviated().filter(|_| edition == Edition::Present))
 }
 
 /// A time without what the patterns have no way to say: Java's name of a zone in brackets after the offset, the letters
@@ -322,10 +433,10 @@ fn has_offset(time: &str) -> bool {
 fn as_in_mail(text: &str) -> Option<Clock> {
     let is_clear = text.ends_with("GMT") || text.ends_with(|last: char| last.is_ascii_digit());
     let time = DateTime::parse_from_rfc2822(text).ok().filter(|_| is_clear)?;
-    Some(Clock { seconds: time.timestamp(), offset: Some(0) })
+    Some(Clock::AtOffset(time.timestamp(), 0))
 }
 
-const OUT_OF_RANGE: &str = "a time from 1970 to 2106";
+pub(crate) const OUT_OF_RANGE: &str = "a time from 1970 to 2106";
 
 pub(crate) fn seconds(unix_seconds: i64) -> Result<Time, &'static str> {
     unix_seconds.try_into().map_err(|_| OUT_OF_RANGE)

@@ -9,7 +9,10 @@ const CALL: Fields =
 fn mapping(sms_values: &[&str]) -> Mapping {
     let [duration, kind, answered, imei, cell] = ["secs", "type", "ok", "imei", "cell"].map(|name| Some(name.into()));
     let sms_values = sms_values.iter().copied().map(Into::into).collect();
-    Mapping { fields: FieldMapping { duration, kind, sms_values, answered, imei, cell }, ..Mapping::default() }
+    Mapping {
+        fields: FieldMapping { duration, duration_unit: None, kind, sms_values, answered, imei, cell },
+        ..Mapping::default()
+    }
 }
 
 /// The fields of a file's first row, or the name of the one that is wrong.
@@ -30,6 +33,11 @@ fn fields_are_read_as_data_frames_and_spreadsheets_write_them() {
         "61.0, VOICE ,True,352099001761481.0,7.0,",
         "61,,1.0,3.52099001761481E+14,007,",
         "61,,,35-209900-176148-1,7,",
+        "00:01:01,,,35209900176148,7,",
+        "0:01:01.900,,,35-209900-176148,7,",
+        "0 days 00:01:01,,,352099001761480,7,",
+        "PT1M1S,,,3520990017614823,7,",
+        "1m 1s,,,35 209900 176148 23,7,",
         "61,,,=\"352099001761481\",7,",
     ] {
         assert_eq!(from_csv(cells, &mapping(&[])), Ok(Some(CALL)), "{cells}");
@@ -53,6 +61,9 @@ fn a_bad_value_makes_a_bad_row() {
     for (cells, field) in [
         ("-1,,,,,", "secs"),
         ("1.5.1,,,,,", "secs"),
+        ("01:01,,,,,", "secs"),
+        ("-00:01:01,,,,,", "secs"),
+        ("1 month,,,,,", "secs"),
         (",mms,,,,", "type"),
         (",,maybe,,,", "ok"),
         (",,,3.52099E+14,,", "imei"),
@@ -86,4 +97,27 @@ fn parquet_has_integers_and_booleans() {
     group.close().unwrap();
     let fields = first_fields(writer.into_inner().unwrap(), &mapping(&["31"]));
     assert_eq!(fields, Ok(Some(Fields { is_answered: false, ..CALL })));
+}
+
+#[test]
+fn a_duration_counts_the_unit_that_is_given_unless_it_names_its_own() {
+    let read = |unit: &str, text: &str| {
+        let mut mapping = mapping(&[]);
+        mapping.fields.duration_unit = unit.parse().ok();
+        from_csv(&format!("{text},,,,,"), &mapping).ok().flatten().map(|it| (it.duration, it.is_answered))
+    };
+    for (unit, text) in [
+        ("minutes", "1.0167"),
+        ("seconds", "61.409"),
+        ("milliseconds", "61409"),
+        ("microseconds", "61409000.5"),
+        ("nanoseconds", "61409000000"),
+        ("milliseconds", "00:01:01"),
+    ] {
+        assert_eq!(read(unit, text), Some((61, true)), "{text} {unit}");
+    }
+    assert_eq!(["409", "0", "61.409"].map(|it| read("milliseconds", it)), [Some((0, true)), Some((0, false)), None]);
+    assert_eq!(read("seconds", "00:00:00"), Some((0, false)));
+    let previous = Mapping { edition: Edition::Previous, ..mapping(&[]) };
+    assert_eq!(from_csv("00:01:01,,,,,", &previous), Err("secs".into()));
 }

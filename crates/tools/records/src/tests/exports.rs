@@ -91,6 +91,7 @@ fn durations_are_judged_by_the_whole_file() {
     for (written, why) in [
         ("3000 74000 0", "milliseconds"),
         ("3120 74305 91777 800 120453", "milliseconds"),
+        ("0.003889 0 0.04169 0.000139", "fractions of a day"),
         ("74 1.234", "thousands"),
         ("74 1.234 86.400", "thousands"),
         ("12,5 1.234", "thousands"),

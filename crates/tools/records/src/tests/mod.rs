@@ -5,6 +5,7 @@ mod exports;
 mod files;
 mod numbers;
 mod parquet_types;
+mod partitions;
 mod times;
 
 use std::io::Write;
@@ -73,6 +74,22 @@ fn parquet(is_whole: bool) -> Vec<u8> {
     let mut column = group.next_column().unwrap().unwrap();
     column.typed::<DoubleType>().write_batch(&[5.0, 6.0], None, None).unwrap();
     column.close().unwrap();
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// One row of whole numbers, each with its column's name and annotation.
+fn parquet_of<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str, i64)>) -> Vec<u8> {
+    let cells = Vec::from_iter(cells);
+    let columns = String::from_iter(cells.iter().map(|(name, kind, _)| format!("required int64 {name} {kind};")));
+    let schema = Arc::new(parse_message_type(&format!("message calls {{ {columns} }}")).unwrap());
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for (_, _, value) in cells {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(&[value], None, None).unwrap();
+        column.close().unwrap();
+    }
     group.close().unwrap();
     writer.into_inner().unwrap()
 }
@@ -187,8 +204,12 @@ fn csv(mapping: Mapping) -> Result<Decoder, Error> {
 #[test]
 fn fields_are_found_and_defaults_filled_in() {
     let (plain, csv) = (json(Mapping::default()), csv(Mapping::default()).unwrap());
-    let time_format =
-        TimeFormat { unit: Some(TimeUnit::Milliseconds), zone: Zone::at_offset("+01:00").ok(), pattern: None };
+    let time_format = TimeFormat {
+        unit: Some(TimeUnit::Milliseconds),
+        zone: Zone::at_offset("+01:00").ok(),
+        epoch: Some(Epoch::Utc),
+        pattern: None,
+    };
     let nested = json(Mapping { src: "from.number".into(), time_format, ..Mapping::default() });
     let unweighted = json(Mapping { weight: Weight::Ignored, ..Mapping::default() });
     for (decoder, record, (src, dst, weight, time)) in [
@@ -216,6 +237,7 @@ fn a_flaw_is_named_without_quoting_the_record() {
         (&plain, r#"{"src": 555, "dst": 18446744073709551616}"#, "`dst` is not a whole number"),
         (&plain, r#"{"src": 555, "dst": 2, "weight": 0}"#, "`weight` is not"),
         (&plain, r#"{"src": 555, "dst": 2, "time": 1700000000000}"#, "Unix seconds"),
+        (&plain, r#"{"src": 555, "dst": 2, "time": 20587}"#, "days since 1970"),
         (&plain, r#"{"src": 555, "dst": 2}"#, "no `time`"),
         (&misspelt, r#"{"src": 555, "dst": 2, "count": 3}"#, "no `cuont`"),
         (&columns, "a,555,1", "3 columns, not 4"),
@@ -292,7 +314,6 @@ fn times_are_read_as_switches_and_databases_write_them_and_never_guessed() {
     ] {
         assert_eq!(read(pattern, text), None, "{text}");
     }
-    assert!("%H:%M %Z".parse::<TimePattern>().is_err());
 }
 
 #[test]

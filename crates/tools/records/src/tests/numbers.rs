@@ -218,3 +218,38 @@ fn a_list_may_have_titles_and_empty_columns_but_no_number_passes_for_a_header() 
     assert!(list("").unwrap_err().contains("empty"));
     assert_eq!(list("number\n"), Ok(Vec::new()));
 }
+
+#[test]
+fn digits_that_are_no_phone_number_name_no_subscriber_except_to_know_a_file_again() {
+    let look_alikes = [
+        "192.0.2.10",
+        "198.51.100.172",
+        "203.113.45.67",
+        "192.000.002.010",
+        "212.55.50.11/24",
+        "sip:212.55.50.111@host",
+    ];
+    let look_alikes =
+        look_alikes.into_iter().chain(["00-44-74-00-12-34", "2026-05-14"]).map(|it| (it, NumberFlaw::LookAlike));
+    let undecoded = ["91447700091010", "91 44 77 00 09 10 10", "91447700900101"].map(|it| (it, NumberFlaw::Undecoded));
+    for (text, flaw) in look_alikes.chain(undecoded) {
+        let numberings = ["GB", "US", "DE", "DK", "IT"].map(|name| name.parse::<Numbering>().unwrap());
+        let formerly = |it: Numbering| it.parse_by(Edition::Previous, text.as_bytes(), Some(Preference::International));
+        assert!(numberings.into_iter().any(|it| formerly(it).is_ok()) || text.starts_with("00-"), "{text}");
+        let now = numberings.map(|it| it.parse(text.as_bytes(), Some(Preference::International)));
+        assert!(now.iter().all(Result::is_err) && now[0] == Err(flaw), "{text}: {now:?}");
+    }
+    let (britain, imsi) = ("GB".parse::<Numbering>().unwrap(), b"234150123456789");
+    assert_eq!(britain.parse(imsi, None), Err(NumberFlaw::Imsi));
+    assert!(britain.parse_by(Edition::Previous, imsi, None).is_ok());
+    for (region, text, id) in [
+        ("DK", "20.12.34.56", 4_520_123_456),
+        ("CH", "044.123.45.67", 41_441_234_567),
+        ("US", "1.202.255.0111", 12_022_550_111),
+        ("FR", "06.12.34.56.78", 33_612_345_678),
+        ("GB", "919876543210", 919_876_543_210),
+        ("GB", "+91447700091010", 91_447_700_091_010),
+    ] {
+        assert_eq!(region.parse::<Numbering>().unwrap().parse(text.as_bytes(), None), Ok(id), "{text}");
+    }
+}

@@ -15,7 +15,11 @@ fn in_london() -> TimeFormat {
 }
 
 fn counting(unit: &str) -> TimeFormat {
-    TimeFormat { unit: Some(unit.parse().unwrap()), ..in_london() }
+    TimeFormat { unit: Some(unit.parse().unwrap()), ..as_unix() }
+}
+
+fn as_unix() -> TimeFormat {
+    TimeFormat { epoch: Some(Epoch::Utc), ..in_london() }
 }
 
 #[test]
@@ -34,7 +38,7 @@ fn a_form_with_only_one_meaning_is_read() {
         "1778746500,5",
         "1.778746500E+09",
     ] {
-        assert_eq!(read(in_london(), text), Ok(QUARTER_PAST_EIGHT), "{text}");
+        assert_eq!(read(as_unix(), text), Ok(QUARTER_PAST_EIGHT), "{text}");
     }
     assert_eq!(read(in_london(), "2026-05-14"), Ok(QUARTER_PAST_EIGHT - 9 * 3600 - 900));
     let by_hour = TimeFormat { pattern: "%Y%m%d%H".parse().ok(), ..in_london() };
@@ -57,7 +61,8 @@ fn a_named_zone_follows_summer_time_and_never_guesses_at_its_changes() {
 
 #[test]
 fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
-    for (time_format, text, advice) in [
+    let with_zone = [
+        (in_london(), "20587", "--time-unit days"),
         (in_london(), "46156.385417", "spreadsheet-days"),
         (in_london(), "46156\n1;2;46157\n1;3;46157", "spreadsheet-days"),
         (in_london(), "20260514", "--time-format"),
@@ -73,7 +78,10 @@ fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
         (counting("milliseconds"), "1778746500", "leave out --milliseconds"),
         (counting("milliseconds"), "202605140815", "--time-format"),
         (counting("microseconds"), "1778746500000", "give --milliseconds"),
-    ] {
+    ];
+    let without_zone =
+        with_zone.clone().map(|(format, text, advice)| (TimeFormat { zone: None, ..format }, text, advice));
+    for (time_format, text, advice) in with_zone.into_iter().chain(without_zone) {
         let error = read(time_format, text).unwrap_err();
         assert!(error.contains(advice), "{text}: {error}");
     }
@@ -94,6 +102,132 @@ fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
 fn a_graph_may_count_its_times_from_one() {
     let calls = calls_in("src,dst,time\n1,2,1\n1,2,46156\n1,2,20260514\n", &Mapping::default(), &Layout::default());
     assert_eq!(Vec::from_iter(calls.unwrap().iter().map(|call| call.time)), [1, 46_156, 20_260_514]);
-    assert_eq!(read(in_london(), "46156\n1;2;46157\n1;2;46158"), Ok(46_156));
-    assert_eq!(read(in_london(), "260514\n1;2;260515\n1;2;260516"), Ok(260_514));
+    let many = String::from_iter((20_588..20_700).map(|time| format!("\n1;2;{time}")));
+    assert_eq!(read(as_unix(), &format!("20587{many}")), Ok(20_587));
+    assert_eq!(read(as_unix(), "46156\n1;2;46157\n1;2;50000"), Ok(46_156));
+    assert_eq!(read(as_unix(), "260514\n1;2;260515\n1;2;260532"), Ok(260_514));
+}
+
+#[test]
+fn a_day_never_passes_for_a_second_of_1970_wherever_it_stands() {
+    let times = |texts: &[&str], edition| {
+        let text = String::from_iter(texts.iter().map(|time| format!("1,2,{time}\n")));
+        let mapping = Mapping { edition, ..Mapping::default() };
+        let mut file = CallFile::open(file_of(format!("src,dst,time\n{text}")).path(), &mapping, &Layout::default())?;
+        let rows = std::iter::from_fn(|| file.next_row().transpose());
+        rows.map(|row| Ok(row?.call.ok().map(|call| call.time))).collect::<Result<Vec<_>, Error>>()
+    };
+    let real = "1778746500";
+    for (day, next) in [("20587", "20588"), ("46156", "46157"), ("260514", "260515"), ("2461174", "2461175")] {
+        for texts in [&[day][..], &[day, next], &["0", day, next]] {
+            assert!(times(texts, Edition::Present).is_err(), "{texts:?}");
+            assert!(times(texts, Edition::Previous).is_ok(), "{texts:?}");
+        }
+        let real_time = Some(QUARTER_PAST_EIGHT);
+        assert_eq!(times(&[real, day, real], Edition::Present).unwrap(), [real_time, None, real_time]);
+        assert_eq!(times(&[day, day, real], Edition::Present).unwrap(), [None, None, real_time]);
+        assert_eq!(times(&[real, day], Edition::Previous).unwrap(), [real_time, day.parse().ok()]);
+    }
+    let two_units = read(counting("milliseconds"), "1778746500000\n1;2;1778746500");
+    assert!(two_units.unwrap_err().contains("looks like Unix seconds"));
+    assert_eq!(read(counting("days"), "20587"), Ok(QUARTER_PAST_EIGHT - 9 * 3600 - 900));
+}
+
+#[test]
+fn a_zone_holds_for_every_time_that_does_not_state_its_own_or_the_file_is_refused() {
+    const LOCAL: i64 = QUARTER_PAST_EIGHT as i64 + 3600;
+    let text = |time: i64| format!("src,dst,time\n1,2,{time}\n").into_bytes();
+    let column = |kind, time| parquet_of([("src", "", 1), ("dst", "", 2), ("time", kind, time)]);
+    for (unit, pattern, bytes) in [
+        ("", None, text(LOCAL)),
+        ("", None, format!("{{\"src\": 1, \"dst\": 2, \"time\": {LOCAL}.5}}\n").into()),
+        ("", Some("%s"), text(LOCAL)),
+        ("seconds", None, text(LOCAL)),
+        ("milliseconds", None, text(LOCAL * 1_000)),
+        ("microseconds", None, column("", LOCAL * 1_000_000)),
+        ("nanoseconds", None, text(LOCAL * 1_000_000_000)),
+        ("ntp-seconds", None, text(LOCAL + 2_208_988_800)),
+        ("", None, column("(TIMESTAMP_MILLIS)", LOCAL * 1_000)),
+        ("", None, int96(LOCAL)),
+    ] {
+        let read = |zone: Option<&str>, epoch| {
+            let (pattern, zone) = (pattern.map(|it| it.parse().unwrap()), zone.map(|it| Zone::named(it).unwrap()));
+            let time_format = TimeFormat { unit: unit.parse().ok(), zone, epoch, pattern };
+            let saved = file_of(&bytes);
+            let mapping = Mapping { time_format, ..Mapping::default() };
+            let row = CallFile::open(saved.path(), &mapping, &Layout::default()).unwrap().next_row();
+            row.map(|row| i64::from(row.unwrap().call.unwrap().time)).map_err(|error| error.to_string())
+        };
+        let london = Some("Europe/London");
+        assert!(read(london, None).unwrap_err().contains("--epoch local"), "{unit}");
+        assert_eq!(read(london, Some(Epoch::Local)), Ok(LOCAL - 3600), "{unit}");
+        assert_eq!(
+            [read(london, Some(Epoch::Utc)), read(None, None), read(Some("UTC"), None)],
+            [const { Ok(LOCAL) }; 3]
+        );
+    }
+}
+
+fn int96(seconds: i64) -> Vec<u8> {
+    const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+    let schema = "message calls { required int64 src; required int64 dst; required int96 time; }";
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for id in [1, 2] {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(&[id], None, None).unwrap();
+        column.close().unwrap();
+    }
+    let nanoseconds = seconds % 86_400 * 1_000_000_000;
+    let words = [nanoseconds, nanoseconds >> 32, JULIAN_DAY_OF_1970 + seconds / 86_400].map(|word| word as u32);
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<::parquet::data_type::Int96Type>().write_batch(&[words.to_vec().into()], None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn an_abbreviation_is_read_only_as_the_named_zone_used_it() {
+    const GOING_BACK: u32 = 1_792_890_000;
+    let with_pattern = TimeFormat { pattern: "%d/%m/%Y %H:%M (%Z)".parse().ok(), ..in_london() };
+    assert_eq!(read(with_pattern.clone(), "25/10/2026 01:30 (BST)"), Ok(GOING_BACK - 1800));
+    assert_eq!(read(with_pattern.clone(), "25/10/2026 01:30 (GMT)"), Ok(GOING_BACK + 1800));
+    assert_eq!(read(with_pattern, "14/05/2026 08:15 (UTC)"), Ok(QUARTER_PAST_EIGHT));
+    for text in ["2026-05-14 09:15:00 BST", "May 14 2026 09:15:00 BST", "Thu May 14 09:15:00 BST 2026"] {
+        assert_eq!(read(in_london(), text), Ok(QUARTER_PAST_EIGHT), "{text}");
+        assert!(read(TimeFormat::default(), text).unwrap_err().contains("--time-zone"), "{text}");
+        assert!(read(in_london(), &text.replace("BST", "IST")).is_err(), "{text}");
+        assert!(in_london().parse_by(Edition::Previous, text.as_bytes()).is_err(), "{text}");
+    }
+    assert!(read(in_london(), "2026-01-14 09:15:00 BST").is_err());
+}
+
+#[test]
+fn a_date_and_a_time_of_day_are_joined_once_both_are_named() {
+    let joined = |pattern: Option<&str>, bytes: &[u8]| {
+        let time_format = TimeFormat { pattern: pattern.map(|it| it.parse().unwrap()), ..in_london() };
+        let mapping = Mapping { date: Some("date".into()), time_format, ..Mapping::default() };
+        calls_in(bytes, &mapping, &Layout::default()).map(|calls| calls[0].time)
+    };
+    let csv = |cells| format!("src,dst,Date,Time\n1,2,{cells}\n").into_bytes();
+    let typed =
+        [("date", "(timestamp(millis, false))", 1_778_716_800_000), ("time", "(time(micros, false))", 33_300_000_000)];
+    for (pattern, bytes) in [
+        (None, csv("2026-05-14,09:15:00")),
+        (None, csv("2026-05-14 00:00:00,9:15 AM")),
+        (None, csv("14-MAY-2026,10:15:00+02:00")),
+        (None, parquet_of([("src", "", 1), ("dst", "", 2)].into_iter().chain(typed))),
+        (Some("%d/%m/%Y %H:%M"), csv("14/05/2026,09:15")),
+        (Some("%Y%m%d %H%M%S"), csv("20260514,91500")),
+    ] {
+        assert_eq!(joined(pattern, &bytes), Ok(QUARTER_PAST_EIGHT), "{}", String::from_utf8_lossy(&bytes));
+    }
+    for cells in ["2026-05-14,", ",09:15", "2026-05-14 03:00:00,09:15", "2026-05-14,2026-05-14 09:15", "2026-05-14,9"] {
+        assert!(joined(None, &csv(cells)).is_err(), "{cells}");
+    }
+    let unjoined = calls_in(csv("20260514,91500"), &Mapping::default(), &Layout::default());
+    assert!(unjoined.unwrap_err().contains("--date"));
+    assert!(read(in_london(), "09:15:20").unwrap_err().contains("--date"));
 }
