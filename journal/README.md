@@ -79,7 +79,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [budgets](budgets.md) | Keeping one client from harming the rest, and what a greedy reader still costs |
 | [admission](admission.md) | One door for every write, and a memory limit that is a limit |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
-| [leaps](leaps.md) | Why a few calls with wrong dates wait, and are not refused |
+| [until](until.md) | Why an operator says where the window ends, and other dates are refused |
+| [leaps](leaps.md) | Why a few calls with wrong dates used to wait. It is superseded by [until](until.md) |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [drill](drill.md) | An hour through failures of every role: its commands, its rehearsals, and where the stalls went |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |

@@ -1,5 +1,7 @@
 # Stream time leaps only on evidence
 
+**Superseded by [until](until.md).** This rule now only replays what earlier releases logged.
+
 Stream time was the plain maximum of unchecked dates. So [one live call ended a replay](bugs/one-call-ends-a-replay.md): 1,000 calls of last month, one without a time, and 1,000 more of last month left one edge.
 [Wrong clocks at a first start](bugs/machines-agree-on-a-wrong-time.md) did the same to 100 punctual calls. Both had been called impossible, because a stray call looks just like the first call after the replay.
 That is true of the one call. It is not true of the hundredth, so the rule waits for the hundredth. [The API's page](finer-rules/writes.md#time) states it.

@@ -22,7 +22,7 @@ are then behind together. From inside, that looks like the gateway's own clock b
 
 On fewer than three machines that was not enough, and [the rule has since changed](bugs/one-machines-clock-empties-graph.md).
 
-A replay seemed impossible to guard, until [leaps came to need evidence](leaps.md). A call dated today in the midst of last year's is exactly what the end of a replay looks like, and so is the first call
+A replay seemed impossible to guard, until [leaps came to need evidence](leaps.md), and later [an operator said where the window ends](until.md). A call dated today in the midst of last year's is exactly what the end of a replay looks like, and so is the first call
 after a long outage. Telling them apart takes an operator's word, or votes among sources, which would make the graph depend on who sent a call.
 
 ## A full window

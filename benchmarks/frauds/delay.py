@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the minutes from a fraud's first call to its alert, on a new cluster from `tidewater up --window 7d`.
+"""Measures the minutes from a fraud's first call to its alert, on a new cluster from `tidewater up --window 7d --take-old-calls`.
 
 The first five days are imported. The last two are sent as they would arrive, five minutes at a time, and the frauds
 that begin in them are looked up after each. Nothing is flagged.

@@ -72,7 +72,7 @@ def time_import(arguments: argparse.Namespace, file: Path, options: list[str], v
     binary, url = arguments.binary, f"http://127.0.0.1:{arguments.port}"
     with tempfile.TemporaryDirectory(dir=arguments.folder) as data:
         cluster = [f"--dir={data}", f"--port={arguments.port}", f"--workers={arguments.workers}", f"--log={arguments.log}"]
-        up = subprocess.Popen([binary, "up", "--window=7d", *cluster], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        up = subprocess.Popen([binary, "up", "--window=7d", "--take-old-calls", *cluster], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         try:
             status(url, 0)
             began = time.monotonic()

@@ -15,7 +15,7 @@ from cluster import Cluster, finish
 PORT = 7300
 CALM_S = 20
 DURATION_S = 130
-OPTIONS = ["--programs", "suspicion", "--window", "7d"]
+OPTIONS = ["--programs", "suspicion", "--window", "7d", "--take-old-calls"]
 
 
 def fresh_cut(binary: str, workers: int, stream: list[str]) -> float:

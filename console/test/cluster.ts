@@ -70,6 +70,7 @@ export class Cluster {
     };
     writeFileSync(settings, `[gateway]\ntokens = ${JSON.stringify(file)}`);
     const options = ["--dir", join(folder, "cluster"), "--port", String(port), ...size, "--config", settings];
+    options.push("--take-old-calls");
     if (programs) options.push("--programs", programs);
     const supervisor = supervise(["up", ...options]);
     await until("the gateways", () => existsSync(join(folder, "cluster/cluster.json")));

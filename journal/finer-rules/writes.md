@@ -89,6 +89,8 @@ Whatever was acknowledged is applied all the same.
 
 ## Time
 
+What this says of leaps and waiting calls is superseded by [until](../until.md).
+
 Stream time never goes back, so a cluster with a window guards it against wrong dates and wrong clocks.
 
 | Symptom | Cause | Remedy |

@@ -25,7 +25,9 @@ class Cluster:
         self._report = folder / "cluster.json"
         workers = () if "--workers" in options else ("--workers", "2")
         command = [BINARY, "up", "--dir", str(folder), "--port", str(_free_ports(cleanup)), *workers, *options]
-        supervisor = cleanup.enter_context(subprocess.Popen(command))
+        # Most tests date their calls in the past.
+        environment = os.environ | {"TIDEWATER_TAKE_OLD_CALLS": "true"}
+        supervisor = cleanup.enter_context(subprocess.Popen(command, env=environment))
         cleanup.callback(supervisor.kill)
         deadline = time.monotonic() + PATIENCE
         while not self._report.exists():

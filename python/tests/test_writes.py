@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 from conftest import BINARY, PATIENCE, Cluster
 
-from tidewater import Client, EarlyWarning, Expire, Insert, LateWarning, Refused, RepeatsWarning, Unreachable
+from tidewater import Client, Expire, Insert, LateWarning, Refused, RepeatsWarning, Unreachable
 
 LAST_ID = 2**64 - 1
 
@@ -256,11 +256,10 @@ def test_durations_that_look_like_milliseconds_are_refused(start: Callable[..., 
     assert client.export("activity")["seconds"].to_pylist() == [74 + 3 + 12_000 + 2 * 65_535]
 
 
-def test_a_call_that_is_far_ahead_is_counted_and_shown_to_wait(start: Callable[..., Cluster]) -> None:
-    client = Client(start("--window", "7d").urls[0], patience=PATIENCE)
+def test_a_call_after_the_end_of_the_window_is_refused(start: Callable[..., Cluster]) -> None:
+    client = Client(start("--window", "7d", "--until", "1970-01-13").urls[0], patience=PATIENCE)
     client.write([Insert(1, callee, time=1_000_000) for callee in range(2, 50)])
-    assert client.status().waiting_calls is None
-    with pytest.warns(EarlyWarning, match="1 of 1"):
-        assert client.write([Insert(3, 4, time=9_000_000)]).early == 1
-    waiting = client.status().waiting_calls
-    assert waiting and (waiting.count, waiting.earliest) == (1, 9_000_000)
+    with pytest.raises(Refused, match="tidewater advance 1970-04-15T04:00:00Z"):
+        client.write([Insert(3, 4, time=9_000_000)])
+    status = client.status()
+    assert status.window_end and (status.edges, status.window_end.until) == (48, 12 * 86_400)

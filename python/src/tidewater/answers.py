@@ -66,8 +66,18 @@ class Program(Struct, frozen=True):
     switched_off: SwitchedOff | None
 
 
+class WindowEnd(Struct, frozen=True):
+    """Where the window ends. A call is refused if it is dated after that, or would have left the window by then."""
+
+    until: int
+    is_now: bool
+    lead_s: int
+    has_calls: bool
+    take_old_calls: bool
+
+
 class WaitingCalls(Struct, frozen=True):
-    """Acknowledged calls that do not count yet, because they are far ahead of stream time. Times are Unix seconds."""
+    """Calls that an earlier release acknowledged, and that are too far ahead to count yet. Times are Unix seconds."""
 
     count: int
     earliest: int
@@ -111,6 +121,7 @@ class Status(Stamp, frozen=True):
     left_out: dict[str, str]
     sick_at_work: dict[str, str]
     window_s: int | None
+    window_end: WindowEnd | None
     stream_time: int
     stream_time_advanced: bool
     waiting_calls: WaitingCalls | None
@@ -132,7 +143,7 @@ class Written(Struct, frozen=True):
     late: int = 0
     """How many of its calls were known to have left the window already, and so had no effect."""
     early: int = 0
-    """How many were far ahead of stream time. The status has `waiting_calls` while any of those waits."""
+    """Always 0, since no call waits any more. One that is dated after the window's end is refused."""
     imported: int = 0
     """How many of its new calls were dated within the span of an imported file, and so skipped or counted as asked."""
 

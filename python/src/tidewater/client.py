@@ -32,7 +32,7 @@ from .answers import (
     Suspects,
     Written,
 )
-from .errors import EarlyWarning, LateWarning, RepeatsWarning, TidewaterError
+from .errors import LateWarning, RepeatsWarning, TidewaterError
 from .updates import Clear, Flag, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
@@ -55,7 +55,6 @@ class _Reserved(msgspec.Struct):
 class _Acknowledgement(msgspec.Struct):
     position: int
     late: int = 0
-    early: int = 0
     repeats: int = 0
     imported: int = 0
 
@@ -317,7 +316,6 @@ class Client:
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
         repeats, in_spans = 0, 0
         position, late, saved, sent = self._floor.cutoff, 0, 0, 0
-        early = 0
         try:
             while size := min(BATCH_UPDATES_MAX, count - saved):
                 if source is None or first_seq is None:
@@ -327,7 +325,6 @@ class Client:
                 sent = size
                 answer = self._acknowledged("/v1/updates", body, media_type, query)
                 position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
-                early += answer.early
                 in_spans += answer.imported
                 # Ids that the cluster has given out are repeated only by this client's own retries.
                 repeats += 0 if source is None else answer.repeats
@@ -347,10 +344,7 @@ class Client:
         if late:
             words = f"{late} of {count} updates had no effect, since they are calls that have already left the window"
             warnings.warn(words, LateWarning, stacklevel=3)
-        if early:
-            words = f"{early} of {count} updates are calls far ahead of stream time, and may wait before they count"
-            warnings.warn(words, EarlyWarning, stacklevel=3)
-        return Written(position, repeats, late, early, imported=in_spans)
+        return Written(position, repeats, late, imported=in_spans)
 
     def _reserve(self, count: int) -> tuple[str, int]:
         response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))

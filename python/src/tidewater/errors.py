@@ -80,7 +80,7 @@ class RepeatsWarning(UserWarning):
 
 
 class EarlyWarning(UserWarning):
-    """Some calls are so far ahead of stream time that they may wait before they count."""
+    """No longer given, since no call waits. One that is dated after the window's end raises `Refused`."""
 
 
 class LateWarning(UserWarning):

@@ -55,7 +55,7 @@ class Local:
             "worker": ["worker", *config, "--name=extra", "--machine=extra", "--dir", self.folder / "extra", *limit],
             "gateway": ["gateway", *config, f"--listen=127.0.0.1:{port + 999}", "--audit", self.audits[0]],
         }
-        self.commands["up"] += ["--programs", "fraud", "--config", self.folder / "tokens.toml"]
+        self.commands["up"] += ["--take-old-calls", "--programs", "fraud", "--config", self.folder / "tokens.toml"]
         self.children, self.faults = {}, []
 
     def record(self, seed, subscribers, rate, duration, faults):

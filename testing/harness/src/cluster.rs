@@ -151,6 +151,8 @@ fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
     Process::spawn(
         Command::new(binary)
             .envs(S3_CREDENTIALS)
+            // Most tests date their calls in the past. `--take-old-calls=false` gives the default.
+            .env("TIDEWATER_TAKE_OLD_CALLS", "true")
             .args(["up", "--port", &port, "--dir"])
             .arg(dir)
             .args(options)

@@ -1,10 +1,10 @@
-//! Which calls wait because they are far ahead of stream time, as `docs/api.md` defines it.
+//! Which calls wait, among those that earlier releases logged, because they are far ahead of stream time. It is frozen.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_model::leap::{Count, Estimate, LeapState};
-use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId, clock_lead_max};
+use tidewater_model::leap::{Count, Estimate, LeapState, released_lead_max};
+use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId};
 
 const WAITING_MAX: usize = 30_000;
 const UNDATED_MAX: u64 = 300_000;
@@ -159,7 +159,7 @@ impl Leaps {
             order.evidence = order.evidence.min(10 * left);
             order.doubt = order.doubt.min(order.evidence);
         }
-        let lag = time_max.saturating_sub(clock_lead_max(self.window)).saturating_sub(now);
+        let lag = time_max.saturating_sub(released_lead_max(self.window)).saturating_sub(now);
         self.is_live |=
             dating.is_some_and(|it| it.basis == TimeBasis::Present) && lag <= self.window.div_ceil(10).max(60);
         self.waiting.drain(..released).collect()

@@ -687,8 +687,14 @@ fn a_long_recovery_outlasts_brief_outages_of_the_store() {
 }
 
 #[test]
-fn stream_time_leaps_only_on_evidence_and_alike_after_any_crash() {
-    passes(Scenario::WrongDates, 30, &["supersteps with waiting calls", "supersteps after a leap"]);
+fn an_earlier_releases_calls_wait_for_evidence_and_alike_after_any_crash() {
+    passes(Scenario::WrongDates, 30, &["supersteps with waiting calls"]);
+}
+
+#[test]
+fn no_call_ends_another_that_counts_however_a_move_of_the_window_races_with_it() {
+    let races = ["moves of the window", "refused moves of the window", "calls that a move has overtaken"];
+    passes(Scenario::MovedWindow, 30, &races);
 }
 
 #[test]

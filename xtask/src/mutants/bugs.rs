@@ -336,6 +336,13 @@ pub const BUGS: &[Bug] = &[
         replace: "guard.waiting.iter().take(0).collect()",
     },
     Bug {
+        name: "A cluster's first call lets its window go back",
+        caught_in: "moved-window",
+        file: "crates/serve/frontend/src/window_end.rs",
+        find: "if dates.bounds.has_calls {",
+        replace: "if dates.bounds.has_calls || dates.bounds.is_now {",
+    },
+    Bug {
         name: "A gateway believes the clock that is furthest ahead",
         caught_in: "wrong-clock",
         file: "crates/serve/frontend/src/clock/clocks.rs",

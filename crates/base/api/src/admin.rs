@@ -1,6 +1,7 @@
 //! What operators can ask of a running cluster.
 
 use serde::{Deserialize, Serialize};
+use tidewater_model::Until;
 use utoipa::ToSchema;
 
 /// The orders in force. They are kept in the control log, so they outlast any restart.
@@ -126,11 +127,59 @@ impl Recomputation {
     }
 }
 
-/// The time that an operator has confirmed.
+/// Moves the end of the window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ConfirmedTime {
-    /// What the cluster's clocks said, in Unix seconds.
-    pub present: u32,
-    /// From this position on, no call that is dated up to the present waits any longer. Only with a window.
+#[serde(deny_unknown_fields)]
+pub struct Advance {
+    /// Unix seconds, or `"now"`.
+    pub until: UntilJson,
+    /// Also frees the graphs that an earlier release has kept from before leaps of stream time.
+    #[serde(default)]
+    pub forget_leaps: bool,
+}
+
+/// Unix seconds, or `"now"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "`until` is Unix seconds, or \"now\"")]
+#[allow(missing_docs)]
+pub enum UntilJson {
+    Date(u32),
+    Now(Now),
+}
+
+/// The word `now`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum Now {
+    Now,
+}
+
+impl From<Until> for UntilJson {
+    fn from(until: Until) -> Self {
+        match until {
+            Until::Now => Self::Now(Now::Now),
+            Until::Date(date) => Self::Date(date),
+        }
+    }
+}
+
+impl From<UntilJson> for Until {
+    fn from(until: UntilJson) -> Self {
+        match until {
+            UntilJson::Now(_) => Self::Now,
+            UntilJson::Date(date) => Self::Date(date),
+        }
+    }
+}
+
+/// Where the window ends after an [`Advance`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Advanced {
+    /// In Unix seconds.
+    pub until: u32,
+    /// Whether that is what the cluster's clocks said, and moves on with them.
+    pub is_now: bool,
+    /// If an earlier release has left calls waiting, those that are dated up to `until` count from this position on.
     pub position: Option<u64>,
 }

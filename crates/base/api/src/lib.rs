@@ -17,8 +17,8 @@ mod timeline;
 mod writes;
 
 pub use admin::{
-    ConfirmedTime, Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement,
-    Skip, Skipped,
+    Advance, Advanced, Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Now, Orders, ProgramSwitch, Recomputation,
+    Retirement, Skip, Skipped, UntilJson,
 };
 pub use alerts::{Alert, AlertEvent, AlertPlace, Interest, InvalidAlertPlace, Subscription};
 pub use evidence::{Evidence, Member};
@@ -47,8 +47,8 @@ pub use status::{
 pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans,
-    ImportTimes, ImportedFiles, ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan,
-    StoredChunk, disturbs_a_line,
+    ImportedFiles, ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan, StoredChunk,
+    disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

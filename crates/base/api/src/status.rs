@@ -106,19 +106,16 @@ pub struct Status {
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.
     pub window_s: Option<u32>,
-    /// Which dates that window takes, as of now. It is null without a window, and while it ends at the present and the
-    /// clocks agree on none.
+    /// Which dates that window takes, as of now. It is null without a window, and for a moment after a start.
     #[serde(default)]
     pub window_end: Option<WindowEnd>,
     /// The time from which the window is counted, in Unix seconds.
     pub stream_time: u32,
     /// Whether that is later than any insert's, because it was moved on while memory was full.
     pub stream_time_advanced: bool,
-    /// Whether stream time has ever been at the present. From then on no punctual call waits.
-    pub stream_time_live: bool,
-    /// The acknowledged calls that are not in the graph yet, because they are far ahead of stream time.
+    /// The calls that an earlier release acknowledged, and that are not in the graph yet, since they are far ahead of it.
     pub waiting_calls: Option<WaitingCalls>,
-    /// If stream time has leapt and ended much of the graph, the position up to which a backup still has that graph.
+    /// If it leapt under an earlier release and ended much of the graph, the position up to which a backup still has that.
     pub position_before_leap: Option<u64>,
     /// The time that the machines' clocks agree on, in Unix seconds. Without one, a cluster with a window may refuse inserts.
     pub present: Option<u32>,
@@ -153,11 +150,11 @@ impl Status {
 /// Where the window ends. A call is refused if it is dated after that, or would have left the window by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WindowEnd {
-    /// In Unix seconds.
+    /// In Unix seconds. While the clocks are in doubt, it is a time that has surely come.
     pub until: u32,
     /// Whether that is the present, and moves on with it. Otherwise only `tidewater advance` moves it.
     pub is_now: bool,
-    /// How many seconds after the present a call may be dated. It is 0 for a fixed date.
+    /// A call that is dated over so many seconds later is refused for good. It is 0 for a fixed date.
     pub lead_s: u32,
     /// Whether the cluster has been sent a call. From then on, `until` can only be raised.
     pub has_calls: bool,
@@ -207,8 +204,7 @@ pub struct RosterEntry {
     pub state: String,
 }
 
-/// Calls that are too few to make stream time leap. They count once it nears them, more join them, or an operator
-/// confirms the time.
+/// Calls that count once stream time reaches them, or `tidewater advance` moves the window's end past them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WaitingCalls {
     /// How many.

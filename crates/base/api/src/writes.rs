@@ -18,13 +18,10 @@ pub struct Acknowledgement {
 pub struct BatchAcknowledgement {
     /// Its place in the log. Pass it as `min_cutoff` to read results that include it.
     pub position: u64,
-    /// How many of its inserts are known to have left the window already, and so have no effect. Left out if none.
+    /// How many of its inserts are known to have left the window already, and so have no effect. Only
+    /// `take_old_calls` and `trust_times` let such calls in. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub late: u64,
-    /// How many of its inserts wait before they count, because they are far ahead of stream time. If the workers are slow
-    /// to say, it is how many may. The status has `waiting_calls` if any do. Left out if none.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub early: u64,
     /// How many of its updates have no effect, because their ids were used or closed before. That is as it should be for a
     /// retry. For a batch that is sent for the first time, it means that its writer has used those ids for other updates,
     /// and must send these under new ones. Left out if none.
@@ -124,14 +121,6 @@ pub struct FileSpan {
     pub first: u32,
     /// The last second.
     pub last: u32,
-}
-
-/// What `tidewater import` holds the dates of its files against.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ImportTimes {
-    /// Stream time, and how many calls are dated in each recent seventieth of the window.
-    #[schema(value_type = Object)]
-    pub counts: tidewater_model::leap::StreamCounts,
 }
 
 /// Where the calls of files and those of other writers could be the same.

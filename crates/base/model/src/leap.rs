@@ -1,13 +1,13 @@
-//! What decides whether stream time may leap: what a gateway logs of the time, and what is remembered of the log.
+//! How earlier releases let stream time leap only on evidence: what their gateways logged of the time, and what is
+//! remembered of their logs.
 //!
-//! `docs/api.md` states the [`Rule`], and `journal/leaps.md` has the reasons. The reference shares only the stored types.
+//! It is frozen, since those logs must replay to the same graph. Today's gateways refuse a call that is out of
+//! [`Bounds`](crate::Bounds) and log no [`Dating`] with a write, so nothing waits. `journal/leaps.md` has the old [`Rule`].
 
-mod call_times;
 mod rule;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::call_times::{CallTimes, Strays, StreamCounts};
 pub use self::rule::Rule;
 use crate::{Edge, Fields, Position, Time};
 
@@ -19,12 +19,6 @@ pub const ENDED_CALLS_PER_CALL: u64 = 10;
 
 /// and for each that came [in order](is_in_order), as those of a stream that has gone quiet do.
 const ENDED_CALLS_PER_CALL_IN_ORDER: u64 = 100;
-
-/// A leap that ends no more calls than this is not worth a checkpoint.
-pub const KEPT_CALLS_MIN: u64 = 10;
-
-/// So many late calls are taken whatever the graph.
-const LATE_CALLS_MIN: u64 = 1_000;
 
 /// Calls are counted by so many slices of the window.
 pub const SLICES_PER_WINDOW: Time = 70;
@@ -39,6 +33,11 @@ pub fn stride(window: Time) -> Time {
     window.div_ceil(10)
 }
 
+/// How far ahead of the present those releases let a call be: a stride, up to an hour, and never all of the window.
+pub fn released_lead_max(window: Time) -> Time {
+    stride(window).min(window.saturating_sub(1)).min(3600)
+}
+
 /// Whether a call at `time` is dated within a stride of the one before it.
 #[inline]
 pub fn is_in_order(window: Time, previous: Time, time: Time) -> bool {
@@ -49,11 +48,6 @@ pub fn is_in_order(window: Time, previous: Time, time: Time) -> bool {
 #[inline]
 pub fn contradicts(window: Time, previous: Time, time: Time) -> bool {
     previous.saturating_sub(time) > stride(window)
-}
-
-/// How many late calls are taken, if stream time rests on so many. Any more say that it is stream time which is wrong.
-pub fn late_calls_max(counted: u64) -> u64 {
-    counted.saturating_mul(ENDED_CALLS_PER_CALL).max(LATE_CALLS_MIN)
 }
 
 /// The calls that are dated in some time.
@@ -154,7 +148,7 @@ pub struct LeapState {
     pub calls_by_slice: Vec<(Time, u64)>,
     /// The calls that wait, earliest first.
     pub waiting: Vec<(Edge, Option<Fields>)>,
-    /// The leap from before which the graph is kept.
+    /// The leap from before which the graph was to be kept. The control log has that, so it is no longer read.
     pub kept_leap: Option<Leap>,
     /// From the first record on whose sender is not [released](Sender::is_released).
     pub support: Option<Support>,
@@ -171,12 +165,11 @@ pub struct Support {
     pub doubt: u64,
     /// How many calls of each slice came [in order](is_in_order), whether they wait or not.
     pub in_order_by_slice: Vec<(Time, u64)>,
-    /// On how many calls stream time rests: those that have counted since its last leap. An operator's word makes it the
-    /// greatest number.
+    /// This and the next two decided nothing of the graph, and are no longer read.
     pub counted: u64,
-    /// The first `time_max` that followed from the present since the kept leap.
+    #[allow(missing_docs)]
     pub kept_since: Option<Time>,
-    /// The kept leap or a later one, whichever an operator would go back to: its record, and the calls before it.
+    #[allow(missing_docs)]
     pub named_leap: Option<(Position, u64)>,
     /// Until a [census](Sender::Census) has corrected it.
     pub estimate: Option<Estimate>,

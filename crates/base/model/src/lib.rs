@@ -52,10 +52,10 @@ pub type VertexId = u64;
 /// Unix seconds.
 pub type Time = u32;
 
-/// How far ahead of the present an insert's time may be, and so the most that a wrong clock can take off a window:
-/// a tenth of it, up to an hour, and never all of it.
+/// How far ahead of the present an insert's time may be, and so the most that a wrong date can take off a window:
+/// a hundredth of it, up to five minutes, and never all of it.
 pub fn clock_lead_max(window: Time) -> Time {
-    window.div_ceil(10).min(window.saturating_sub(1)).min(3600)
+    window.div_ceil(100).min(window.saturating_sub(1)).min(300)
 }
 
 /// A record's place in a log, counted from 1. As a cutoff, 0 means "before the first record".

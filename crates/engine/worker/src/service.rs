@@ -156,9 +156,6 @@ impl WorkerService {
             ToWorker::UnmetIn { positions, reply } => {
                 reply.with(host.runtime.within(WATCH_HOLD, leader_requests.unmet_in(&positions)).await)
             }
-            ToWorker::CountCalls { position, reply } => {
-                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.stream_counts(position)).await)
-            }
             ToWorker::Pin { known, moment, reply } => {
                 let granted = leader_requests.pin(known.epoch, moment, pins.count()).await;
                 reply.with(granted.and_then(|(pin, _)| Some((pin, pins.renew(pin)?.published().news(Some(known))))))

@@ -66,6 +66,7 @@ use crate::meeting_scheduler::MeetingScheduler;
 use crate::membership::{Decision, Membership};
 use crate::roster::Target;
 use crate::service::CoordinatorState;
+pub use crate::settings::DateSettings;
 use crate::settings::Policy;
 use crate::stuck_trials::StuckTrials;
 use crate::witness::Witness;
@@ -191,6 +192,7 @@ pub struct Coordinator {
     config: CoordinatorConfig,
     /// The part of it that goes into the control log.
     start: Start,
+    dates: DateSettings,
     state: Arc<CoordinatorState>,
     created: Duration,
 }
@@ -209,7 +211,7 @@ impl Coordinator {
         let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config, Policy { replicas, supervision }));
         let configuration = Configuration { settings, replicas, programs_as_written };
         let start = Start { coordinator: config.address.clone(), configuration, supervision, site: None };
-        Self { created: host.runtime.now(), host, config, start, state }
+        Self { created: host.runtime.now(), host, config, start, dates: DateSettings::default(), state }
     }
 
     /// The same coordinator, with the list of coordinators and the store that its settings name.
@@ -217,6 +219,11 @@ impl Coordinator {
         self.start.site = Some(site);
         self.state.set_listed(self.start.listed());
         self
+    }
+
+    /// The same coordinator, with what its settings say of the dates of calls.
+    pub fn with_dates(self, dates: DateSettings) -> Self {
+        Self { dates, ..self }
     }
 
     /// What to serve at the coordinator's address.
@@ -256,6 +263,7 @@ impl Coordinator {
         let control = &Control::connect(&self.host).await?;
         settings::check_window(control, &self.start)?;
         provenance::check(&self.host, control).await?;
+        settings::begin_window(control, &self.start, self.dates.until).await?;
         control.read(|state| settings::explain(state, &self.start));
         let is_replaced = control.read(|state| state.has_replaced(&self.start));
         // A witness must go on voting while it waits. A newcomer that enrolled now would pass for a replaced one.
@@ -264,11 +272,11 @@ impl Coordinator {
         }
         let may_ask = !is_replaced && recall::could_vote(control, &self.start).await;
         if may_ask {
-            settings::ask_for(control, &self.start).await?;
+            settings::ask_for(control, &self.start, self.dates).await?;
         }
         self.adopt_policy(control);
         let store = &self.state.connect(control);
-        let returning = recall::keep_watching(control, &self.start, may_ask);
+        let returning = recall::keep_watching(control, &self.start, self.dates, may_ask);
         let deciding = race(Box::pin(self.decide_by_logged_policy(control)), Box::pin(returning));
         let deciding = race(deciding, race(self.notice_own_pauses(), self.try_failed_logs()));
         let is_probing = || self.state.policy().supervision.repairs && self.is_active(control);

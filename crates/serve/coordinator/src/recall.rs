@@ -56,6 +56,7 @@ fn judge(own: &List, logged: &List, answers: &BTreeMap<Address, List>) -> Findin
 pub(crate) async fn keep_watching(
     control: &Control,
     own: &Start,
+    dates: settings::DateSettings,
     mut has_asked: bool,
 ) -> Result<Infallible, CoordinatorError> {
     let (runtime, listed) = (&control.host().runtime, own.listed());
@@ -81,7 +82,7 @@ pub(crate) async fn keep_watching(
         }
         if !has_asked && (now >= attended_at + DESERTION || !control.read(|state| state.has_replaced(own))) {
             await_voters(control, own).await;
-            settings::ask_for(control, own).await?;
+            settings::ask_for(control, own, dates).await?;
             has_asked = true;
         }
         runtime.sleep(ROLL_CALL_LIMIT).await;

@@ -2,7 +2,8 @@
 
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
-use tidewater_protocol::control::{ControlState, Start, Supervision};
+use tidewater_model::Until;
+use tidewater_protocol::control::{ControlState, Start, Supervision, WindowEnd};
 
 use crate::CoordinatorError;
 
@@ -35,8 +36,35 @@ pub(crate) fn check_replicas(control: &Control, own: &Start) -> Result<(), Coord
     if is_refused { Err(CoordinatorError::LoneReplicaDisputed) } else { Ok(()) }
 }
 
+/// What a coordinator was started with, of which dates calls may have. Neither matters without a window.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DateSettings {
+    /// Where the window of a new cluster ends. By default that is now.
+    pub until: Option<Until>,
+    /// Whether calls are taken that will have ended by then.
+    pub take_old_calls: bool,
+}
+
+/// Gives a new cluster the end of its window. One with data of earlier days gets a default only from a gateway, which can
+/// see its stream time.
+pub(crate) async fn begin_window(control: &Control, own: &Start, given: Option<Until>) -> Result<(), CoordinatorError> {
+    let is_new = control.read(|state| state.epoch_number() == 0 && state.restoration().is_none());
+    let is_due = own.configuration.settings.window.is_some() && !control.read(ControlState::is_being_restored);
+    if let Some(until) = given.or(is_new.then_some(Until::Now)).filter(|_| is_due) {
+        control.begin_window_at(WindowEnd { until, has_calls: !is_new }).await?;
+    }
+    Ok(())
+}
+
 /// Makes a coordinator's settings the cluster's, unless its last start has done so.
-pub(crate) async fn ask_for(control: &Control, own: &Start) -> Result<(), CoordinatorError> {
+pub(crate) async fn ask_for(control: &Control, own: &Start, dates: DateSettings) -> Result<(), CoordinatorError> {
+    let has_window = own.configuration.settings.window.is_some();
+    let due = |state: &ControlState| state.due_old_calls(&own.coordinator, dates.take_old_calls).filter(|_| has_window);
+    while let Some(record) = control.read(due) {
+        check_window(control, own)?;
+        check_replicas(control, own)?;
+        control.propose(&record).await?;
+    }
     while let Some(record) = control.read(|state| state.due_start(own)) {
         check_window(control, own)?;
         check_replicas(control, own)?;

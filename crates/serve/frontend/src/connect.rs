@@ -27,8 +27,13 @@ impl Frontend {
         Ok(Self { writer, reader })
     }
 
+    /// To be run once by each gateway, beside its other work. It returns when the window has an end, or there is no window.
+    pub async fn ensure_window_end(&self) -> Result<(), ControlError> {
+        self.reader.infer_window_end().await
+    }
+
     /// To be called when an insert is refused for want of memory. It moves the window on in the insert's stead, no
-    /// faster than real time and never past the present.
+    /// faster than real time and never past the present or the window's end.
     pub async fn advance_window(&self) -> Result<(), LogError> {
         match self.reader.next_stream_time() {
             Some(time) => self.writer.advance_stream_time(time).await,

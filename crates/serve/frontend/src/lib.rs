@@ -14,6 +14,7 @@ mod health;
 mod limits;
 mod read;
 mod subscribe;
+mod window_end;
 mod write;
 
 pub use self::clock::{Present, WrongClock};
@@ -21,4 +22,5 @@ pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor, ZoneHarm, ZoneLoss};
 pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
 pub use self::subscribe::Subscription;
+pub use self::window_end::Dates;
 pub use self::write::{OutcomeUnknown, Outcomes, UnverifiedLogs, Writer};

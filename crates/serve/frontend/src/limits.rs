@@ -15,6 +15,8 @@ pub(crate) mod clock_cluster_clock {
     pub(crate) const READING_INTERVAL: Duration = Duration::from_secs(1);
     /// A reading is behind by as long as its answer took, so a slower one is of no use.
     pub(crate) const READING_LIMIT: Duration = Duration::from_secs(1);
+    /// Sound clocks have agreed after so long.
+    pub(crate) const AGREEMENT_WAIT: Duration = Duration::from_secs(5);
 }
 
 pub(crate) mod health {

@@ -109,7 +109,7 @@ impl GatewayState {
             never = self.0.security.audit().keep_writing_outcomes(reader) => match never {},
             never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
-            never = self.0.writes.keep_taking_census() => match never {},
+            Err(failure) = frontend.ensure_window_end() => failure,
             never = self.clean_up(reader) => match never {},
         }
     }

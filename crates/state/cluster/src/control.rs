@@ -8,7 +8,7 @@ use tidewater_host::{Host, Log, LogError, RETRY_PAUSE, Task, Watched};
 use tidewater_model::Position;
 use tidewater_protocol::control::{
     ControlRecord, ControlState, FinishedBackup, Orders, Promotion, Restoration, SkipError, SwitchError, TimeNote,
-    Trial, TrialError, TrustError,
+    Trial, TrialError, TrustError, WindowEnd,
 };
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
@@ -241,6 +241,40 @@ impl Control {
                 return Ok(Ok(orders));
             }
         }
+    }
+
+    /// Says where the window ends, unless something has.
+    pub async fn begin_window_at(&self, end: WindowEnd) -> Result<(), ControlError> {
+        while let Some(record) = self.read(|state| state.window_end().is_none().then(|| state.moving_window_end(end))) {
+            self.propose(&record).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves the window's end, if it has one, unless `change` refuses. It judges by the very end that it replaces.
+    pub async fn change_window_end<E>(
+        &self,
+        change: impl Fn(WindowEnd) -> Result<WindowEnd, E>,
+    ) -> Result<Result<(), E>, ControlError> {
+        self.catch_up().await?;
+        loop {
+            let due = |state: &ControlState| {
+                let Some(end) = state.window_end() else { return Ok(None) };
+                change(end).map(|changed| (changed != end).then(|| state.moving_window_end(changed)))
+            };
+            match self.read(due) {
+                Ok(Some(record)) => self.propose_order(&record).await?,
+                outcome => return Ok(outcome.map(drop)),
+            }
+        }
+    }
+
+    /// Stops keeping the graphs from before leaps of stream time.
+    pub async fn forget_leaps(&self) -> Result<(), ControlError> {
+        for record in self.read(ControlState::ending_leap_holds) {
+            self.propose_order(&record).await?;
+        }
+        Ok(())
     }
 
     /// Has the cluster go on without the position of the update log on which it has halted. Asking twice does no harm.

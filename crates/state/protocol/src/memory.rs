@@ -254,8 +254,8 @@ impl Demand {
         Self { call_records, reading_bytes: self.reading_bytes + call_records * CHUNK_ROW_FIELDS_BYTES, ..self }
     }
 
-    /// The same in a cluster with this window, as after an outage. Inserts that are all far ahead of stream time either
-    /// wait or move the window. That may end few calls, so a worker with no room at all takes them only if it ends every call.
+    /// The same in a cluster with this window, as after an outage. Inserts that are all far ahead of stream time
+    /// move the window. That may end few calls, so a worker with no room at all takes them only if it ends every call.
     pub fn with_window(self, window: Option<Time>, summary: &Summary) -> Self {
         let Some((window, earliest)) = window.zip(self.earliest) else { return self };
         let lead = earliest.saturating_sub(summary.stream_time.time);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
-use tidewater_model::leap::StreamCounts;
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
@@ -237,8 +236,6 @@ requests! {
         SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
         /// Likewise those whose conditions failed. Only a record's conditional marks with new ids are numbered here.
         UnmetIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
-        /// Likewise its stream time, and its counts of recent calls.
-        CountCalls { position: Position } -> Option<(Position, StreamCounts)>;
         /// Which run of the worker this is, its clock, and whether it is at work.
         Probe -> Pulse;
         /// What is in its store. `None` if the store does not answer.

@@ -11,7 +11,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_command::fatal::fatal;
 use tidewater_compute::Catalog;
-use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
+use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, DateSettings, FAILURE_TIMEOUT_MIN};
 use tidewater_host::{Address, Host};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_records::Numbering;
@@ -55,6 +55,7 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
              worker's silence from a pause of its own, and would never replace one"
         )));
     }
+    settings.engine.ensure_window_to_end().map_err(fatal)?;
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
@@ -75,7 +76,11 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
     settings.announce_trimming();
     let disk = open_disk(&dir).await?;
     let host = Host { witness: disk.clone(), ..node::host(&settings, None)? };
-    let coordinator = Coordinator::new(host.clone(), config);
+    let dates = DateSettings {
+        until: settings.engine.until.as_ref().map(|until| until.0),
+        take_old_calls: settings.engine.take_old_calls.unwrap_or(false),
+    };
+    let coordinator = Coordinator::new(host.clone(), config).with_dates(dates);
     let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
     let vitals = coordinator.vitals();
     let coordinating = async {

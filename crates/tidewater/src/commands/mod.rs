@@ -1,9 +1,9 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
+mod advance;
 mod bench;
 mod certificates;
 mod completions;
-mod confirm_time;
 mod coordinator;
 mod demo;
 mod evidence;
@@ -113,10 +113,18 @@ pub enum Command {
     /// Nothing says which of two is right, so check it with `tidewater verify` at once. The other stays halted, with its
     /// own checkpoints, until one of its workers is restarted. It then starts from this one's.
     Trust(trust::Arguments),
-    /// Say that a cluster's clocks are right, so that it takes calls again after a long stop
+    /// Move the end of a cluster's window, to a date or to now
     ///
-    /// Check the date on the workers' machines first. If it is ahead, the next call empties a windowed graph for good.
-    ConfirmTime(confirm_time::Arguments),
+    /// Calls are taken up to there. Until its first call a cluster may be given any date, and then only later ones.
+    ///
+    /// `now` also says that the clocks are right, which a cluster doubts after a long stop. Check the date on the workers'
+    /// machines first. If it is ahead, the next call without a time empties the graph for good.
+    Advance(advance::Arguments),
+    #[command(hide = true)]
+    ConfirmTime {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        ignored: Vec<String>,
+    },
     /// Switch one of a cluster's programs off, or on again after it has failed
     #[command(subcommand)]
     Program(program::Arguments),
@@ -182,7 +190,8 @@ impl Command {
             Self::Retire(arguments) => block_on(retire::run(arguments)),
             Self::Shadow(arguments) => block_on(shadow::run(arguments)),
             Self::Trust(arguments) => block_on(trust::run(arguments)),
-            Self::ConfirmTime(arguments) => block_on(confirm_time::run(arguments)),
+            Self::Advance(arguments) => block_on(advance::run(arguments)),
+            Self::ConfirmTime { .. } => advance::confirm_time(),
             Self::Program(arguments) => block_on(program::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

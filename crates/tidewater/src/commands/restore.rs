@@ -54,8 +54,8 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     );
     if backup.manifest.objects.contains_key(TIME) {
         println!(
-            "If the backup is older than a tenth of the window, live calls may wait until you have checked the machines' \
-             date and run `tidewater confirm-time`."
+            "If the backup is older than a tenth of the window, live calls may be refused until you have checked the \
+             machines' date and run `tidewater advance now`."
         );
     }
     if no_wait {

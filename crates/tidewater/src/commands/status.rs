@@ -1,6 +1,6 @@
 //! `tidewater status`: the state of the cluster.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
@@ -8,6 +8,7 @@ use itertools::Itertools;
 use tidewater_client::{ProgramInfo, Repairs, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::{Output, listing, table};
+use tidewater_model::{Until, date};
 
 use super::migration::describe_cap;
 
@@ -160,28 +161,34 @@ fn graph(status: &Status) -> String {
 }
 
 fn stream_time(status: &Status) -> String {
-    if status.stream_time == 0 {
-        return ", counted back from the latest call once there is one".into();
-    }
-    let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(status.stream_time.into()));
-    format!(", up to {time}{}", if status.stream_time_advanced { " (moved on while memory was full)" } else { "" })
+    let latest = match (status.stream_time, status.stream_time_advanced) {
+        (0, _) => ", counted back from the latest call once there is one".into(),
+        (time, false) => format!(", up to {}", date(time)),
+        (time, true) => format!(", up to {} (moved on while memory was full)", date(time)),
+    };
+    let end = status.window_end.map(|end| {
+        let until = if end.is_now { Until::Now } else { Until::Date(end.until) };
+        format!("; takes calls until {until}{}", if end.take_old_calls { ", however old" } else { "" })
+    });
+    latest + &end.unwrap_or_default()
 }
 
-/// Says which calls the graph lacks for now, and how to get back one that a leap has ended.
+/// Says which calls an earlier release has left waiting, and how to get back a graph that its leap has ended.
 fn leaps(status: &Status) -> String {
     let waiting = status.waiting_calls.map(|calls| {
-        let earliest = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(calls.earliest.into()));
         format!(
-            "; WAITING: {} {}, dated {earliest} or later, too far ahead to count yet. If that is right, run \
-             `tidewater confirm-time`",
+            "; WAITING: {} {}, dated {} or later, too far ahead to count yet. If that is right, run `tidewater advance {}`",
             HumanCount(calls.count),
-            if calls.count == 1 { "call" } else { "calls" }
+            if calls.count == 1 { "call" } else { "calls" },
+            date(calls.earliest),
+            date(calls.latest)
         )
     });
     let leap = status.position_before_leap.map(|position| {
+        let until = status.window_end.filter(|end| !end.is_now).map_or(Until::Now, |end| Until::Date(end.until));
         format!(
             "; LEAPT, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
-             and otherwise run `tidewater confirm-time`, which frees the old graph"
+             and otherwise free the old graph with `tidewater advance {until} --forget-leaps`"
         )
     });
     waiting.into_iter().chain(leap).collect()

@@ -59,15 +59,15 @@ async fn a_skip_names_the_sources_that_have_closed_ids_or_gaps() {
 }
 
 #[tokio::test]
-async fn a_long_run_of_late_calls_is_refused_though_its_source_has_used_a_higher_id() {
-    let cluster = start(&["--workers=1", "--window=7d"]).await;
-    let trial = Batch::numbered(source("switch"), 1_000_000, [insert(1, 2, 1, 1_700_000_000)]);
-    await_position(&cluster, cluster.client().write(&trial).await.unwrap()).await;
-    let late =
+async fn old_calls_are_refused_though_their_source_has_used_a_higher_id() {
+    let cluster = start(&["--workers=1", "--window=7d", "--until=2020-09-14", "--take-old-calls=false"]).await;
+    let old =
         |seqs: std::ops::Range<u64>| String::from_iter(seqs.map(|it| format!("switch,{it},insert,3,4,1,1600000000\n")));
-    assert_eq!(post_rows(&cluster, &late(0..900)).await.json()["late"], 900);
-    post_rows(&cluster, &late(900..5_000)).await.assert_refused(422, "left the window");
-    assert_eq!(post_rows(&cluster, &late(0..900)).await.status, 200, "a retry is never refused");
+    assert_eq!(post_rows(&cluster, &old(0..900)).await.status, 200);
+    run(&cluster, &["advance", "1700000000"]).unwrap();
+    assert_eq!(post_rows(&cluster, "switch,1000000,insert,1,2,1,1700000000").await.status, 200);
+    post_rows(&cluster, &old(899..5_000)).await.assert_refused(422, "before the window");
+    assert_eq!(post_rows(&cluster, &old(0..900)).await.status, 200, "a retry is never refused");
 }
 
 #[tokio::test]

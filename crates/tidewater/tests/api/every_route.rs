@@ -151,6 +151,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "GET /v1/log" => vec![query("cutoff=2")],
         "POST /v1/admin/hand-over" => vec![json(json!({ "source": own, "token": long }))],
         "POST /v1/admin/retire" => vec![json(json!({ "worker": long, "retired": true }))],
+        "POST /v1/admin/advance" => vec![json(json!({ "until": "now" })), json(json!({ "until": long }))],
         "POST /v1/admin/skip" => vec![json(json!({ "position": MAX, "accept_loss": true }))],
         "POST /v1/admin/holds" => vec![json(json!({ "id": MAX, "mark_end": true }))],
         "POST /v1/admin/holds/end" => vec![json(json!({ "id": MAX }))],
@@ -171,7 +172,6 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/cases/{case}/members"
         | "GET /v1/rings/{label}/evidence"
         | "GET /v1/sources"
-        | "GET /v1/imports/times"
         | "GET /v1/imports/overlap"
         | "GET /v1/imports/spans"
         | "GET /v1/log/end"
@@ -183,7 +183,6 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "POST /v1/admin/shadow/promote"
         | "POST /v1/admin/shadow/compare"
         | "POST /v1/admin/trust"
-        | "POST /v1/admin/confirm-time"
         | "POST /v1/admin/program"
         | "POST /v1/admin/migration"
         | "POST /v1/admin/recompute" => vec![query("")],

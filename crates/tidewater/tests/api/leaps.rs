@@ -1,140 +1,112 @@
-//! A few calls with wrong dates never empty a windowed graph.
+//! A cluster of an earlier release, with calls that wait and graphs from before two leaps, loses none of them.
+//!
+//! `samples/leaps/make.sh` made the archive. Never make it again.
 
-use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::fs;
+use std::path::PathBuf;
 
+use tempfile::TempDir;
 use tidewater_client::Status;
-use tidewater_model::BulkChunk;
+use tidewater_model::date;
 
 use super::*;
 
 const DAY: u32 = 86_400;
-const OPTIONS: [&str; 4] = ["--workers=2", "--window=7d", "--trim-after=10ms", "--checkpoint-interval=100ms"];
+const STREAM_TIME: u32 = 1_606_091_200;
+/// The last positions before the two leaps.
+const BEFORE_LEAPS: [u64; 2] = [5, 443];
+const OPTIONS: [&str; 4] =
+    ["--workers=1", "--trim-after=10ms", "--checkpoint-interval=100ms", "--take-old-calls=false"];
 
-fn now() -> u32 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as u32
+/// The release's cluster, resumed, and the folder with the edges that the release exported.
+async fn upgraded() -> (Cluster, TempDir) {
+    let (sample, folder) = (TempDir::new().unwrap(), TempDir::with_prefix("tidewater-test-").unwrap());
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/leaps/stored.tar.xz");
+    assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&sample).status().unwrap().success());
+    fs::rename(sample.path().join("folder"), &folder).unwrap();
+    let cluster = Cluster::start_in(folder, BINARY, &OPTIONS);
+    await_position(&cluster, 0).await;
+    (cluster, sample)
 }
 
-fn calls(callers: Range<u64>, time: u32) -> Vec<Change> {
-    callers.map(|src| insert(src, src + 1, 1, time)).collect()
+fn exported(sample: &TempDir, name: &str) -> Vec<Vec<u64>> {
+    let text = fs::read_to_string(sample.path().join(format!("{name}.csv"))).unwrap();
+    let row = |line: &str| Vec::from_iter(line.split(',').map(|cell| cell.parse().unwrap()));
+    let mut rows = Vec::from_iter(text.lines().skip(1).map(row));
+    rows.sort();
+    rows
 }
 
 async fn status(cluster: &Cluster) -> Status {
     cluster.client().status(Wanted::LATEST).await.unwrap().value
 }
 
-/// Waits until only checkpoints tell what has been logged so far. That is so once a later chunk has been collected.
-async fn await_trim(cluster: &Cluster, name: &str) {
-    import(cluster, name, &[Edge { src: 0, dst: 0, weight: 1, time: 0 }]).await;
-    let store = cluster.dir().join("data/store");
-    let mut round = 0;
-    eventually("the log to be trimmed", async || {
-        round += 1;
-        outgrow_base(cluster, &format!("{name}-{round}")).await;
-        !restore::files(&store).iter().any(|file| file.to_str().unwrap().contains("/imports/"))
-    })
-    .await;
-}
-
-/// Changes more than a base of the graph holds, and leaves the graph as it was.
+/// Makes a new base, and leaves the graph as it was.
 async fn outgrow_base(cluster: &Cluster, source: &str) {
-    let marks = (10_000..14_000).flat_map(|id| [Change::Flag(id), Change::Unflag(id)]);
+    let marks = (100_000..104_000).flat_map(|id| [Change::Flag(id), Change::Unflag(id)]);
     restore::await_checkpoint(cluster, apply(cluster, source, &Vec::from_iter(marks)).await).await;
 }
 
 #[tokio::test]
-async fn a_live_call_during_a_replay_waits_in_plain_sight_and_through_a_crash_until_the_time_is_confirmed() {
-    let mut cluster = start(&OPTIONS).await;
-    let then = now() - 30 * DAY;
-    apply(&cluster, "archive-1", &calls(0..1000, then)).await;
-    let live = post_rows(&cluster, "switch,1,insert,5000,5001,1,").await.json();
-    assert_eq!(live["early"], 1);
-    apply(&cluster, "archive-2", &calls(1000..2000, then + 60)).await;
-    assert!(get(&cluster, "/metrics").await.text().contains("tidewater_waiting_calls 1.0\n"));
-    assert!(run(&cluster, &["status"]).unwrap().contains("WAITING: 1 call"));
+async fn its_calls_wait_in_plain_sight_and_through_a_crash_until_the_window_is_advanced_past_them() {
+    let (mut cluster, sample) = upgraded().await;
+    assert_eq!(edges(&cluster).await, exported(&sample, "killed"));
+    // It was never live, so no date is taken that could end its graph. The retry of a call that waits still is.
+    let end = cluster.client().bounds().await.unwrap().unwrap();
+    assert_eq!((end.until, end.is_now, end.has_calls), (STREAM_TIME, false, true));
+    let [first, second] = [30, 40].map(|days| STREAM_TIME + days * DAY);
+    post_rows(&cluster, &format!("new,0,insert,3,4,1,{first}")).await.assert_refused(422, "tidewater advance");
+    assert_eq!(post_rows(&cluster, &format!("saved,1,insert,1,2,1,{first}")).await.status, 200);
+    assert!(get(&cluster, "/metrics").await.text().contains("tidewater_waiting_calls 2.0\n"));
+    assert!(run(&cluster, &["status"]).unwrap().contains("WAITING: 2 calls"));
 
-    await_trim(&cluster, "trim").await;
+    outgrow_base(&cluster, "marks").await;
     cluster.crash();
     cluster.resume(&OPTIONS);
-    assert_eq!(edges(&cluster).await.len(), 2000);
-    assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(1));
-
-    eventually("the clocks to be read", async || run(&cluster, &["confirm-time"]).is_ok()).await;
-    assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [5000]);
-    assert_eq!(status(&cluster).await.waiting_calls, None);
-    let verdict = run(&cluster, &["verify"]).unwrap();
-    assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");
+    for (time, caller, waiting) in [(first, 1, Some(1)), (second, 2, None)] {
+        run(&cluster, &["advance", &date(time).to_string()]).unwrap();
+        assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [caller]);
+        assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), waiting);
+    }
+    assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }
 
 #[tokio::test]
-async fn a_stream_that_has_been_at_the_present_needs_no_evidence() {
-    let cluster = start(&["--workers=1", "--window=7s"]).await;
-    apply(&cluster, "a", &calls(0..1000, now() - 20)).await;
-    let live = post_rows(&cluster, "b,1,insert,5000,5001,1,").await.json();
-    assert_eq!((live.get("early"), edges(&cluster).await.len()), (None, 1));
-}
-
-#[tokio::test]
-async fn the_graph_from_before_a_leap_can_be_restored_although_the_log_is_trimmed() {
-    let cluster = start(&OPTIONS).await;
-    apply(&cluster, "archive", &calls(0..1000, now() - 30 * DAY)).await;
-    await_trim(&cluster, "trim").await;
-    let before = edges(&cluster).await;
-    let leap = apply(&cluster, "wrong", &calls(5000..5200, now())).await;
+async fn both_graphs_from_before_its_leaps_can_be_restored_until_an_operator_forgets_them() {
+    let (cluster, sample) = upgraded().await;
+    let until = date(STREAM_TIME).to_string();
+    run(&cluster, &["advance", &until]).unwrap();
     // These make more bases than a replica keeps.
-    for round in 0..12 {
-        outgrow_base(&cluster, &format!("more-{round}")).await;
+    for round in 0..6 {
+        outgrow_base(&cluster, &format!("marks-{round}")).await;
     }
-    assert_eq!(status(&cluster).await.position_before_leap, Some(leap - 1));
-    run(&cluster, &["backup", "--out", "backup", "--up-to", &(leap - 1).to_string()]).unwrap();
-    assert_eq!(edges(&start_restored(&cluster, "backup", &["--workers=1"]).await).await, before);
-
-    run(&cluster, &["confirm-time"]).unwrap();
-    eventually("the hold to end", async || status(&cluster).await.position_before_leap.is_none()).await;
-}
-
-/// Logs these calls as a chunk, and gives its position.
-async fn import(cluster: &Cluster, name: &str, calls: &[Edge]) -> u64 {
-    let ((chunk, object), client) = (BulkChunk::pack(Source::new(name).unwrap(), 0, calls), cluster.client());
-    client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap()
-}
-
-#[tokio::test]
-async fn the_log_is_trimmed_past_two_leaps_and_both_ways_back_stay_until_the_time_is_confirmed() {
-    let cluster = start(&OPTIONS).await;
-    let (client, mut time, mut ways) = (cluster.client(), now() - 100 * DAY, Vec::new());
-    for (round, days) in [1, 20].into_iter().enumerate() {
-        // The status names a second leap if the stream before it has lasted a window, and outweighs the first graph.
-        for step in 0..days {
-            time += DAY / 2;
-            apply(&cluster, &format!("calls-{round}-{step}"), &calls(step * 500..(step + 1) * 500, time)).await;
-        }
-        // So the oldest checkpoint that is held comes before the chunk.
-        for base in 0..3 {
-            outgrow_base(&cluster, &format!("base-{round}-{base}")).await;
-        }
-        let chunk =
-            import(&cluster, &format!("chunk-{round}"), &[Edge { src: 50_000, dst: 50_001, weight: 1, time }]).await;
-        client.status(Wanted::including(chunk)).await.unwrap();
-        let graph = edges(&cluster).await;
-        time += 30 * DAY;
-        let leap = apply(&cluster, &format!("wrong-{round}"), &calls(60_000..62_000, time)).await;
-        await_trim(&cluster, &format!("trim-{round}")).await;
-        assert_eq!(status(&cluster).await.position_before_leap, Some(leap - 1));
-        ways.push((chunk, leap - 1, graph));
-    }
-    run(&cluster, &["verify"]).unwrap();
-    for (chunk, last, graph) in ways {
-        // A checkpoint may have come just before the leap, and the backup would then read no record.
-        let entry = client.log_after(chunk - 1, last).await.unwrap().next_entry().await.unwrap().unwrap();
-        assert!(entry.object.is_some(), "the chunk at {chunk} is gone");
-        let backup = format!("backup-{last}");
-        run(&cluster, &["backup", "--out", &backup, "--up-to", &last.to_string()]).unwrap();
-        assert_eq!(edges(&start_restored(&cluster, &backup, &["--workers=1"]).await).await, graph);
+    assert_eq!(status(&cluster).await.position_before_leap, Some(BEFORE_LEAPS[1]));
+    for last in BEFORE_LEAPS {
+        let name = format!("before-{last}");
+        run(&cluster, &["backup", "--out", &name, "--up-to", &last.to_string()]).unwrap();
+        assert_eq!(edges(&start_restored(&cluster, &name, &["--workers=1"]).await).await, exported(&sample, &name));
     }
 
-    run(&cluster, &["confirm-time"]).unwrap();
-    let is_copy = |file: &std::path::PathBuf| file.to_str().unwrap().contains("/before-leaps/");
+    run(&cluster, &["advance", &until, "--forget-leaps"]).unwrap();
+    let is_copy = |file: &PathBuf| file.to_str().unwrap().contains("/before-leaps/");
     let store = cluster.dir().join("data/store");
     eventually("the copies to be collected", async || !restore::files(&store).iter().any(is_copy)).await;
+    assert_eq!(status(&cluster).await.position_before_leap, None);
+}
+
+#[tokio::test]
+async fn a_rebuild_keeps_its_waiting_calls_and_both_graphs_and_says_where() {
+    let (mut cluster, sample) = upgraded().await;
+    edges(&cluster).await;
+    cluster.crash();
+    let said = run(&cluster, &["rebuild", "--dir", "."]).unwrap();
+    let places = Vec::from_iter(said.lines().filter_map(|line| Some(line.split_once("backed up in ")?.1)));
+    assert_eq!(places.len(), 2, "{said}");
+    for (place, last) in places.into_iter().rev().zip(BEFORE_LEAPS) {
+        let restored = start_restored(&cluster, place, &["--workers=1"]).await;
+        assert_eq!(edges(&restored).await, exported(&sample, &format!("before-{last}")), "{said}");
+    }
+    cluster.resume(&OPTIONS);
+    assert_eq!(edges(&cluster).await, exported(&sample, "killed"));
+    assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(2));
 }

@@ -91,7 +91,7 @@ async fn a_full_cluster_whose_calls_are_all_out_of_date_takes_those_that_follow_
     let first = Batch::numbered(Source::new("first").unwrap(), 0, [insert(1, 2, 1, AFTER_OUTAGE)]);
     let position = client.write(&first).await.unwrap();
     let status = cluster.client().status(Wanted::including(position)).await.unwrap().value;
-    assert_eq!((status.edges, status.waiting_calls.map(|calls| calls.count)), (batches * ROWS, Some(1)));
+    assert_eq!(status.edges, 1);
 
     for batch in batches..batches + 3 {
         cluster.client().write(&strangers(batch, AFTER_OUTAGE)).await.unwrap();

@@ -17,7 +17,7 @@ async fn every_order_that_another_has_overtaken_is_refused() {
         ("migration", json!({"bytes_per_s": 0})),
         ("retire", json!({"worker": "worker-1", "retired": true})),
         ("program", json!({"program": "wcc", "on": false})),
-        ("confirm-time", Value::Null),
+        ("advance", json!({"until": "now"})),
         ("shadow/start", json!({})),
         ("shadow/stop", Value::Null),
         ("shadow/promote", Value::Null),

@@ -148,25 +148,6 @@ async fn a_rebuild_does_not_take_an_empty_store_for_the_clusters() {
 }
 
 #[tokio::test]
-async fn a_rebuild_keeps_the_graph_from_before_a_leap_and_says_where() {
-    let options = ["--workers=1", "--window=7d", "--checkpoint-interval=50ms"];
-    let mut cluster = start(&options).await;
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
-    let calls = |ids: std::ops::Range<u64>, time| Vec::from_iter(ids.map(|id| insert(id, id + 1, 1, time)));
-    apply(&cluster, "archive", &calls(0..1000, now - 30 * 86_400)).await;
-    let before = edges(&cluster).await;
-    await_checkpoint(&cluster, apply(&cluster, "wrong", &calls(5000..5500, now)).await).await;
-    eventually("the leap's hold", async || !status_of(&cluster, &["position_before_leap"]).await[0].is_null()).await;
-    let after = edges(&cluster).await;
-
-    let said = rebuild(&mut cluster).unwrap();
-    let place = said.lines().find_map(|line| line.split_once("backed up in ")).expect(&said).1;
-    assert_eq!(edges(&start_restored(&cluster, place, &ONE_WORKER).await).await, before);
-    resume(&mut cluster, &options).await;
-    assert_eq!(edges(&cluster).await, after);
-}
-
-#[tokio::test]
 async fn a_kafka_that_has_lost_its_brokers_disks_is_replaced_after_a_rebuild_and_only_then() {
     let options = ["--workers=1", "--log=kafka"];
     let mut cluster = start(&options).await;

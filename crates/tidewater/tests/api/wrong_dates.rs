@@ -1,10 +1,10 @@
-//! Wrong dates by every way in, and what writers are told of them.
+//! No call's date ends a call that counts, by any way in, and whoever sends one that is out of bounds is told what to do.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fastrand::Rng;
-use tidewater_client::{Error, Importer, Status};
-use tidewater_model::{BATCH_UPDATES_MAX, BulkChunk, Import, Time};
+use tidewater_client::{Error, Importer};
+use tidewater_model::{BATCH_UPDATES_MAX, BulkChunk, Import, Time, Until, date};
 use tidewater_testkit::dates::{WEEK, with_wrong_dates};
 
 use super::*;
@@ -12,19 +12,22 @@ use super::*;
 const DAY: Time = 86_400;
 const START: Time = 1_600_000_000;
 const CALLS: u64 = 5_040;
-const OPTIONS: [&str; 2] = ["--workers=1", "--window=7d"];
+const OPTIONS: [&str; 3] = ["--workers=1", "--window=7d", "--take-old-calls=false"];
 
 #[derive(Clone, Copy, Debug)]
 enum Way {
     Batches,
     DeclaredBatches,
     Chunk,
+    File,
+    BulkFile,
 }
 
-const WAYS: [Way; 3] = [Way::Batches, Way::DeclaredBatches, Way::Chunk];
+const WAYS: [Way; 5] = [Way::Batches, Way::DeclaredBatches, Way::Chunk, Way::File, Way::BulkFile];
 
+/// Every call of it counts at its end.
 fn week() -> Vec<Time> {
-    (START..START + WEEK).step_by(WEEK as usize / CALLS as usize).collect()
+    (START + 1..START + WEEK).step_by(WEEK as usize / CALLS as usize).collect()
 }
 
 /// Sends a call at each time, each an edge of its own to `callee`. The error is what a refusal said.
@@ -35,8 +38,16 @@ async fn send(cluster: &Cluster, way: Way, callee: u64, times: &[Time]) -> Resul
     let batches = calls.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX));
     let batches =
         batches.map(|(calls, seq)| Batch::numbered(source.clone(), seq, calls.iter().copied().map(Change::Insert)));
+    let import = |options: &[&str]| {
+        let rows = String::from_iter(calls.iter().map(|call| format!("{},{callee},{}\n", call.src, call.time)));
+        std::fs::write(cluster.dir().join(&name), format!("src,dst,time\n{rows}")).unwrap();
+        drop(std::fs::remove_file(cluster.dir().join("rejects")));
+        run(cluster, &[&["import", &name, "--rejects", "rejects"], options].concat()).map(drop)
+    };
     let sending = async {
         match way {
+            Way::File => return Ok(import(&[])),
+            Way::BulkFile => return Ok(import(&["--bulk"])),
             Way::Batches => {
                 for batch in batches {
                     client.write(&batch).await?;
@@ -60,101 +71,131 @@ async fn send(cluster: &Cluster, way: Way, callee: u64, times: &[Time]) -> Resul
     sending.await.map_err(|error| error.to_string())?
 }
 
-/// As of all that has been written.
-async fn status(cluster: &Cluster) -> Status {
-    await_position(cluster, cluster.client().log_end().await.unwrap().position).await;
-    cluster.client().status(Wanted::LATEST).await.unwrap().value
+fn now() -> Time {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as Time
+}
+
+/// A cluster for the [`week`].
+async fn start_for_history(more: &[&str]) -> Cluster {
+    start(&[&OPTIONS[..2], more, &["--until", &date(START + WEEK).to_string()]].concat()).await
+}
+
+async fn calls_to(cluster: &Cluster, callee: u64) -> u64 {
+    edges(cluster).await.iter().filter(|edge| edge[1] == callee).count() as u64
+}
+
+/// Runs the first command that a refusal names.
+fn follow_advice(cluster: &Cluster, said: &str) {
+    let command = said.split_once("`tidewater ").and_then(|(_, rest)| rest.split_once('`')).expect(said).0;
+    run(cluster, &Vec::from_iter(command.split(' '))).unwrap();
 }
 
 #[tokio::test]
-async fn random_patterns_of_wrong_dates_leave_most_of_the_graph_by_every_way_in_however_often_they_are_sent() {
-    for (way, seed) in WAYS.into_iter().cycle().zip(0..15) {
-        let (cluster, times) = (start(&OPTIONS).await, with_wrong_dates(&week(), &mut Rng::with_seed(seed)));
-        let (first, rest) = times.split_at(if seed % 2 == 0 { times.len() / 2 } else { times.len() - 100 });
-        let mut refused = 0;
-        for (callee, times) in [(1, first), (2, rest), (1, first), (2, rest)] {
-            match (send(&cluster, way, callee, times).await, way) {
-                (Ok(()), _) => {}
-                (Err(said), Way::Chunk) if said.contains("far ahead") => refused += times.len() as u64,
-                (Err(said), _) => panic!("seed {seed}: {said}"),
-            }
-        }
-        let Status { edges, stream_time, .. } = status(&cluster).await;
-        assert!(
-            stream_time < START + WEEK * 136 / 100 && edges + refused > CALLS * 2 / 3,
-            "seed {seed}: {edges} edges"
-        );
+async fn no_pattern_of_wrong_dates_ends_one_call_by_any_way_in() {
+    let cluster = start_for_history(&OPTIONS[2..]).await;
+    // Streams and files each keep to their own half of the week.
+    let week = week();
+    let (streamed, imported) = week.split_at(week.len() / 2);
+    send(&cluster, Way::Batches, 1, streamed).await.unwrap();
+    for (way, callee) in WAYS.into_iter().cycle().zip(2..17) {
+        let is_file = matches!(way, Way::File | Way::BulkFile);
+        let wrong = with_wrong_dates(&week, &mut Rng::with_seed(callee)).into_iter().filter(|&it| it > START + WEEK);
+        let right = if is_file { imported } else { streamed }[callee as usize];
+        let times = Vec::from_iter([right].into_iter().chain(wrong).chain([START + WEEK + 1]));
+        let said = send(&cluster, way, callee, &times).await.unwrap_err();
+        assert!(said.contains("tidewater advance"), "{way:?}: {said}");
+        assert_eq!(calls_to(&cluster, callee).await, u64::from(is_file), "{way:?}: {said}");
     }
+    post_rows(&cluster, "live,0,insert,1,2,1,").await.assert_refused(422, "`tidewater advance now`");
+    assert_eq!(calls_to(&cluster, 1).await, CALLS / 2);
 }
 
 #[tokio::test]
-async fn a_leap_keeps_the_graph_before_it_by_every_way_in_though_its_dates_span_a_window() {
+async fn history_is_refused_by_an_empty_cluster_with_the_one_command_that_lets_it_in() {
     for way in WAYS {
         let cluster = start(&OPTIONS).await;
+        // Neither a mark nor a self-call keeps the window from going back.
+        apply(&cluster, "desk", &[Change::Flag(7), insert(8, 8, 1, now())]).await;
+        follow_advice(&cluster, &send(&cluster, way, 1, &week()).await.unwrap_err());
         send(&cluster, way, 1, &week()).await.unwrap();
-        assert_eq!(status(&cluster).await.position_before_leap, None, "{way:?}");
-        send(&cluster, way, 2, &Vec::from_iter((0..800).map(|step| START + 300 * DAY + step * 900))).await.unwrap();
-        apply(&cluster, "later", &[Change::Unflag(1)]).await;
-        eventually("the graph to be kept", async || status(&cluster).await.position_before_leap.is_some()).await;
+        assert_eq!(calls_to(&cluster, 1).await, CALLS, "{way:?}");
     }
 }
 
 #[tokio::test]
-async fn a_replay_that_a_trial_call_would_void_is_refused_until_the_time_is_confirmed() {
+async fn history_after_a_trial_call_is_refused_by_every_way_in_and_the_window_does_not_go_back() {
     let cluster = start(&OPTIONS).await;
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as Time;
-    apply(&cluster, "trial", &[insert(1, 2, 1, now)]).await;
-    assert_eq!(status(&cluster).await.edges, 1);
-    for (way, callee) in WAYS.into_iter().zip(1..) {
-        let said = send(&cluster, way, callee, &week()).await.unwrap_err();
-        assert!(said.contains("have already left the window"), "{way:?}: {said}");
+    assert_eq!(post_rows(&cluster, "trial,0,insert,1,2,1,").await.status, 200);
+    for (way, callee) in WAYS.into_iter().zip(3..) {
+        for times in [&week()[..], &[START]] {
+            let said = send(&cluster, way, callee, times).await.unwrap_err();
+            assert!(said.contains("tidewater up --until"), "{way:?}: {said}");
+        }
     }
-    eventually("the clocks to be read", async || run(&cluster, &["confirm-time"]).is_ok()).await;
-    status(&cluster).await;
-    send(&cluster, Way::Batches, 1, &week()).await.unwrap();
+    assert!(run(&cluster, &["advance", "2020-09-20"]).unwrap_err().contains("cannot go back"));
+    assert!(run(&cluster, &["advance", "2100-01-01"]).unwrap_err().contains("in the future"));
+    assert_eq!(edges(&cluster).await.len(), 1);
 }
 
 #[tokio::test]
-async fn a_first_batch_is_told_that_a_call_waits() {
-    let cluster = start(&OPTIONS).await;
-    let times = (START..START + 1000).chain([START + 30 * DAY]);
-    let rows = Vec::from_iter(times.map(|time| format!("replay,{time},insert,{},1,1,{time}", time - START + 2)));
-    assert_eq!(post_rows(&cluster, &rows.join("\n")).await.json()["early"], 1);
+async fn a_batch_that_was_taken_can_be_sent_again_when_its_calls_have_become_old_and_no_other_can() {
+    let cluster = start_for_history(&OPTIONS[2..]).await;
+    for (way, callee) in [(Way::Batches, 1), (Way::Chunk, 2)] {
+        send(&cluster, way, callee, &week()).await.unwrap();
+    }
+    // The order goes through the other gateway, and ends no call by itself.
+    Client::new(&cluster.gateways()[1..]).unwrap().with_patience(PATIENCE).advance(Until::Now).await.unwrap();
+    for (way, callee) in [(Way::Batches, 1), (Way::Chunk, 2)] {
+        send(&cluster, way, callee, &week()).await.unwrap();
+        assert!(send(&cluster, way, callee + 2, &week()).await.unwrap_err().contains("would count for nothing"));
+    }
+    assert_eq!(edges(&cluster).await.len() as u64, 2 * CALLS);
+    apply(&cluster, "live", &[insert(1, 2, 1, now())]).await;
+    assert_eq!(edges(&cluster).await.len(), 1);
 }
 
 #[tokio::test]
-async fn a_gateway_that_cannot_ask_the_leader_calls_only_the_calls_beyond_a_gap_early() {
-    let cluster = start(&OPTIONS).await;
-    apply(&cluster, "first", &[insert(1, 2, 1, START)]).await;
-    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=60000").await;
-    cluster.node("worker-0").freeze();
-    let times = week().into_iter().chain([START + 30 * DAY]);
-    let rows = Vec::from_iter(times.map(|time| format!("replay,{time},insert,3,4,1,{time}")));
-    assert_eq!(post_rows(&cluster, &rows.join("\n")).await.json()["early"], 1);
+async fn a_replay_takes_old_calls_but_no_later_ones_and_only_while_its_setting_says_so() {
+    let mut cluster = start_for_history(&["--take-old-calls"]).await;
+    send(&cluster, Way::Batches, 1, &[START - 100 * DAY]).await.unwrap();
+    send(&cluster, Way::Batches, 2, &[START + WEEK + 1]).await.unwrap_err();
+    assert_eq!(edges(&cluster).await.len(), 1);
+    cluster.crash();
+    cluster.resume(&OPTIONS);
+    await_position(&cluster, 0).await;
+    send(&cluster, Way::Batches, 3, &[START - 100 * DAY]).await.unwrap_err();
 }
 
 #[tokio::test]
-async fn stray_dates_are_refused_before_so_many_wait_that_they_would_count() {
-    let cluster = start(&OPTIONS).await;
-    let times = Vec::from_iter((0..180_000).map(|second| START + if second % 12 == 0 { 30 * DAY } else { second }));
-    send(&cluster, Way::Batches, 1, &week()).await.unwrap();
-    send(&cluster, Way::Batches, 2, &times).await.unwrap();
-    assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(15_000));
-    let said = send(&cluster, Way::Batches, 3, &[week(), vec![START + 30 * DAY]].concat()).await.unwrap_err();
-    assert!(said.contains("such calls wait already"), "{said}");
-    send(&cluster, Way::Batches, 2, &times[..10_000]).await.expect("a retry is taken");
-    // A stream that has truly moved on is taken.
-    send(&cluster, Way::Batches, 4, &[START + 30 * DAY; 15_000]).await.unwrap();
-    assert_eq!(status(&cluster).await.waiting_calls, None);
+async fn the_windows_end_outlasts_a_crash_a_rebuild_and_a_restore_but_an_earlier_graph_gets_its_own() {
+    let mut cluster = start_for_history(&[]).await;
+    let position = apply(&cluster, "a", &[insert(1, 2, 1, START + DAY)]).await;
+    run(&cluster, &["advance", "2020-10-01"]).unwrap();
+    let end = async |cluster: &Cluster| cluster.client().bounds().await.unwrap().map(|it| (it.until, it.has_calls));
+    let advanced = end(&cluster).await;
+    assert_eq!(advanced, Some((1_601_510_400, true)));
+    run(&cluster, &["backup", "--out", "whole"]).unwrap();
+    run(&cluster, &["backup", "--out", "earlier", "--up-to", &position.to_string()]).unwrap();
+    assert_eq!(end(&start_restored(&cluster, "whole", &OPTIONS).await).await, advanced);
+    assert_eq!(end(&start_restored(&cluster, "earlier", &OPTIONS).await).await, Some((START + DAY, true)));
+    for is_rebuilt in [false, true] {
+        cluster.crash();
+        if is_rebuilt {
+            run(&cluster, &["rebuild", "--dir", "."]).unwrap();
+        }
+        cluster.resume(&["--workers=1", "--until=2020-09-20"]);
+        assert_eq!(end(&cluster).await, advanced);
+        assert!(cluster.supervisor().output().contains("--until is only for a new cluster"));
+    }
 }
 
-/// The first call after a weekend gives the same file.
 #[tokio::test]
-#[should_panic(expected = "one wrong date left")]
-async fn open_bug_one_wrong_date_can_end_a_part_of_the_window() {
-    let cluster = start(&OPTIONS).await;
-    send(&cluster, Way::Chunk, 1, &week()).await.unwrap();
-    drop(send(&cluster, Way::Chunk, 2, &[START + WEEK + 2 * DAY]).await);
-    let edges = status(&cluster).await.edges;
-    assert!(edges >= CALLS, "one wrong date left {edges} edges");
+async fn what_cannot_apply_or_has_been_replaced_says_so() {
+    let mut cluster = start(&["--workers=1"]).await;
+    assert!(run(&cluster, &["advance", "2020-09-20"]).unwrap_err().contains("has no window"));
+    assert!(run(&cluster, &["confirm-time", "--json"]).unwrap_err().contains("`tidewater advance now`"));
+    post(&cluster, "/v1/admin/confirm-time", "application/json", "").await.assert_refused(410, "/v1/admin/advance");
+    cluster.crash();
+    let mut refused = cluster.attempt(&["--workers=1", "--until=2020-09-20"]);
+    assert!(!refused.wait().success() && refused.output().contains("give --window too"), "{}", refused.output());
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidewater_client::Wanted;
 use tidewater_harness::{PATIENCE, Process};
 use tidewater_host::Log;
-use tidewater_model::{Batch, Change, Edge, Source, Time};
+use tidewater_model::{Batch, Change, Edge, Source, Time, Until};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_storage::FolderLog;
 
@@ -137,11 +137,11 @@ async fn a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_
         assert!(!is_taken(&site, seq, None).await);
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    assert!(site.client().confirm_time().await.unwrap_err().to_string().contains("no one time to confirm"));
+    assert!(site.client().advance(Until::Now).await.unwrap_err().to_string().contains("no one time to confirm"));
 
     drop(short_of_one);
     let _content = coordinator("--workers=1");
-    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || site.client().advance(Until::Now).await.is_ok()).await;
     until(async || is_taken(&site, 40, None).await).await;
 }
 
@@ -168,7 +168,7 @@ async fn a_clock_that_every_node_shares_is_not_followed_when_it_is_set_far_ahead
     drop(gateway);
     let _gateway = node(&["gateway"]);
     assert!(!is_taken(&site, 6, Some(YEAR)).await);
-    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || site.client().advance(Until::Now).await.is_ok()).await;
     until(async || is_taken(&site, 6, Some(YEAR)).await).await;
 }
 
@@ -223,7 +223,7 @@ async fn a_machine_that_starts_alone_far_from_the_last_known_time_is_believed_on
 
     let _a_year_later = boot_alone(&site, YEAR).await;
     let url = format!("http://127.0.0.1:{}", site.ports.at(0));
-    until(async || tidewater(&["confirm-time", "--url", &url]).output().unwrap().status.success()).await;
+    until(async || tidewater(&["advance", "now", "--url", &url]).output().unwrap().status.success()).await;
     until(async || is_taken(&site, 5, None).await).await;
 }
 
@@ -274,46 +274,63 @@ async fn several_machines_far_from_the_last_known_time_wait_for_an_operator_and_
         assert_a_year_ahead_is_doubted(site).await;
         until(async || is_taken(site, 4, Some(0)).await).await;
         until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == 2).await;
-        until(async || site.client().confirm_time().await.is_ok()).await;
+        until(async || site.client().advance(Until::Now).await.is_ok()).await;
         until(async || is_taken(site, 5, None).await).await;
     }
 }
 
-/// Sends a hundred calls whose time is so many seconds ahead, and waits until the graph has them.
-async fn fill(site: &Site, ahead: i64) {
+/// A hundred calls whose time is so many seconds ahead.
+fn hundred_calls(ahead: i64) -> Batch {
     let call = |src| Change::Insert(Edge { src, dst: 0, weight: 1, time: (now() + ahead) as Time });
-    let batch = Batch::numbered(Source::new("switch").unwrap(), 0, (1000..1100).map(call));
-    site.client().write(&batch).await.unwrap();
-    await_calls(site, 100, 0).await;
+    Batch::numbered(Source::new("switch").unwrap(), 0, (1000..1100).map(call))
 }
 
-/// Waits until the graph has so many edges, and so many more calls wait for stream time.
-async fn await_calls(site: &Site, edges: u64, waiting: u64) {
-    until(async || {
-        let status = site.client().status(Wanted::LATEST).await.unwrap().value;
-        (status.edges, status.waiting_calls.map_or(0, |calls| calls.count)) == (edges, waiting)
-    })
-    .await;
+/// Sends those, and waits until the graph has them.
+async fn fill(site: &Site, ahead: i64) {
+    site.client().write(&hundred_calls(ahead)).await.unwrap();
+    await_edges(site, 100).await;
+}
+
+async fn await_edges(site: &Site, edges: u64) {
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.edges == edges).await;
 }
 
 #[tokio::test]
-async fn a_new_cluster_whose_clocks_are_all_far_ahead_keeps_its_graph_and_goes_on_once_they_are_mended() {
+async fn a_new_cluster_whose_clocks_are_all_far_ahead_refuses_punctual_calls_until_they_are_mended() {
+    for is_on_one_machine in [true, false] {
+        let site = Site::new("");
+        let boot = async |ahead| match is_on_one_machine {
+            true => Vec::from(boot_alone(&site, ahead).await),
+            false => boot_three(&site, ahead).await,
+        };
+        let wrong = boot(YEAR).await;
+        await_note(&site).await;
+        let refusal = site.client().write(&hundred_calls(0)).await.unwrap_err().to_string();
+        assert!(refusal.contains("before the window"), "{refusal}");
+        drop(wrong);
+
+        let _mended = boot(0).await;
+        until(async || site.client().advance(Until::Now).await.is_ok()).await;
+        fill(&site, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn once_wrong_clocks_have_dated_a_call_no_punctual_one_is_acknowledged_and_counts_for_nothing() {
     let site = Site::new("");
-    let wrong = boot_three(&site, YEAR).await;
-    fill(&site, 0).await;
+    let wrong = boot_alone(&site, YEAR).await;
     until(async || is_taken(&site, 1, None).await).await;
-    await_calls(&site, 100, 1).await;
     drop(wrong);
 
-    // The operator's word is for the present, and not for the call that is a year ahead of it.
-    let _mended = boot_three(&site, 0).await;
-    until(async || site.client().confirm_time().await.is_ok()).await;
-    until(async || is_taken(&site, 2, None).await).await;
-    await_calls(&site, 101, 1).await;
+    let _mended = boot_alone(&site, 0).await;
+    until(async || site.client().advance(Until::Now).await.is_ok()).await;
+    await_edges(&site, 1).await;
+    let refusal = site.client().write(&hundred_calls(0)).await.unwrap_err().to_string();
+    assert!(refusal.contains("while the clocks were wrong"), "{refusal}");
 }
 
 #[tokio::test]
-async fn two_machines_outvote_the_lone_one_that_they_join_but_one_call_does_not_end_the_graph_that_it_has_dated() {
+async fn two_machines_outvote_the_lone_one_that_they_join_but_date_no_call_until_a_sender_bears_them_out() {
     let site = Site::new("");
     let alone = boot_alone(&site, -YEAR).await;
     fill(&site, -YEAR).await;
@@ -324,12 +341,13 @@ async fn two_machines_outvote_the_lone_one_that_they_join_but_one_call_does_not_
     let _workers = [("ash", -YEAR), ("birch", 0), ("cedar", 0)].map(|(machine, ahead)| worker(&site, machine, ahead));
     let _gateway = start(&site, &["gateway"], 0);
     until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 3).await;
-    until(async || is_taken(&site, 1, Some(0)).await).await;
-    await_calls(&site, 100, 1).await;
-    for seq in 2..=10 {
-        until(async || is_taken(&site, seq, None).await).await;
-    }
-    await_calls(&site, 10, 0).await;
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.present.is_some()).await;
+    assert!(!is_taken(&site, 1, None).await);
+    until(async || is_taken(&site, 2, Some(-YEAR)).await).await;
+    await_edges(&site, 101).await;
+    until(async || is_taken(&site, 3, Some(0)).await).await;
+    until(async || is_taken(&site, 4, None).await).await;
+    await_edges(&site, 2).await;
 }
 
 /// With every clock a year later, these would be the readings of a cluster in which the calls must be refused.
@@ -360,15 +378,15 @@ async fn two_clocks_that_have_never_agreed_have_calls_refused_with_the_cause_and
     let (birch, _others) = two_that_have_never_agreed(&site).await;
     assert!(!is_taken(&site, 1, Some(0)).await && !is_taken(&site, 2, None).await);
     let status = site.client().status(Wanted::LATEST).await.unwrap().value;
-    assert_eq!((status.present, status.edges, status.waiting_calls), (None, 100, None));
+    assert_eq!((status.present, status.edges), (None, 100));
 
     drop(birch);
     let _mended = worker(&site, "birch", 0);
-    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || site.client().advance(Until::Now).await.is_ok()).await;
     for seq in 1..=10 {
         until(async || is_taken(&site, seq, Some(0)).await).await;
     }
-    await_calls(&site, 10, 0).await;
+    await_edges(&site, 10).await;
 }
 
 /// The first machine of a new cluster that is to have two workers, with a node of every kind.
@@ -389,14 +407,14 @@ async fn the_first_machine_of_a_new_cluster_dates_no_call_while_workers_are_miss
     let _others = ["birch", "cedar"].map(|machine| worker(&site, machine, 0));
     fill(&site, 0).await;
     until(async || is_taken(&site, 4, None).await).await;
-    await_calls(&site, 101, 0).await;
+    await_edges(&site, 101).await;
 }
 
 #[tokio::test]
 async fn an_operator_can_vouch_for_the_first_machine_of_a_new_cluster() {
     let site = Site::new("");
     let _ash = first_of_two(&site, 0).await;
-    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || site.client().advance(Until::Now).await.is_ok()).await;
     until(async || is_taken(&site, 1, None).await).await;
 }
 
@@ -414,6 +432,6 @@ async fn a_coordinator_on_a_third_machine_decides_between_two_clocks_that_have_n
         await_both_workers(&site).await;
         until(async || is_taken(&site, 1, None).await).await;
         until(async || is_taken(&site, 2, Some(0)).await).await;
-        await_calls(&site, 2, 0).await;
+        await_edges(&site, 2).await;
     }
 }

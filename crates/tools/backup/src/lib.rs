@@ -240,6 +240,10 @@ impl<O: Origin> Draft<'_, O> {
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
             self.put(MODEL, model.text()?.into()).await?;
         }
+        // An earlier graph is wanted in order to undo something, which may be the very move of the window's end.
+        if let Some(end) = plan.choices.window_end.filter(|_| cutoff >= held.log_end) {
+            self.put(archive::WINDOW_END, serde_json::to_vec(&end)?.into()).await?;
+        }
         if let Some(note) = time_note {
             self.put(TIME, note.encode()).await?;
         }

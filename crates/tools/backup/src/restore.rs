@@ -119,6 +119,9 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
     if let Some(note) = backup.get_if_listed(TIME).await? {
         control.restore_time_note(TimeNote::decode(&note)?).await?;
     }
+    if let Some(end) = backup.get_if_listed(crate::archive::WINDOW_END).await? {
+        control.begin_window_at(serde_json::from_slice(&end)?).await?;
+    }
     if let Some(lost) = backup.get_if_listed(LOST_WRITES).await? {
         let positions = serde_json::from_slice(&lost)?;
         tracing::warn!("this backup lacks the writes that the log had lost at {positions:?}");

@@ -15,14 +15,14 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
-    Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
-    ImportEnd, ImportOverlap, ImportSpans, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
+    Acknowledgement, Activities, Advance, Advanced, AlertPlace, BINARY, Closing, Community, Comparison,
+    ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted,
+    ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
     Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds,
     Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp,
     Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, VertexId};
+use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -134,13 +134,6 @@ impl Client {
 
     pub(crate) async fn end_import(&self, import: Position) -> Result<Acknowledgement, Error> {
         self.session.post_json("/v1/imports/end", &ImportEnd { import }, ANSWER_LIMIT).await
-    }
-
-    /// The cluster's stream time and counts of recent calls, as of all that has been written.
-    pub async fn import_times(&self) -> Result<ImportTimes, Error> {
-        self.session
-            .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/imports/times")).await })
-            .await
     }
 
     /// Where files and other writers could have the same calls, as of the position `min_cutoff` or later.
@@ -255,9 +248,15 @@ impl Client {
         self.order("/v1/admin/trust", &Trust { replica }).await
     }
 
-    /// Says that the cluster's clocks are right, however far they are from the last time that it knew.
-    pub async fn confirm_time(&self) -> Result<ConfirmedTime, Error> {
-        self.order("/v1/admin/confirm-time", &()).await
+    /// Moves the end of the window. [`Until::Now`] also says that the cluster's clocks are right, however far they are from
+    /// the last time that it knew.
+    pub async fn advance(&self, until: Until) -> Result<Advanced, Error> {
+        self.advance_with(Advance { until: until.into(), forget_leaps: false }).await
+    }
+
+    /// The same, with every option.
+    pub async fn advance_with(&self, order: Advance) -> Result<Advanced, Error> {
+        self.order("/v1/admin/advance", &order).await
     }
 
     /// Has the cluster compute everything from scratch, and returns digests of its results before and after.
@@ -358,7 +357,7 @@ impl Client {
         self.session.read("/v1/status", &[("rises", "true")], wanted).await
     }
 
-    /// The dates that the cluster takes, or `None` if it has no window. While its clocks agree on no time, this waits a
+    /// The dates that the cluster takes, or `None` if it has no window. While the gateway cannot tell, this waits a
     /// little, and then fails with an error that is [temporary](Error::is_temporary).
     pub async fn bounds(&self) -> Result<Option<Bounds>, Error> {
         let began = tokio::time::Instant::now();

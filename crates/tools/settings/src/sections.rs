@@ -19,7 +19,7 @@ use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::Written;
 use super::trimming::{DEFAULT_TRIM_AFTER, TrimAfter};
-use super::values::{Endpoint, Name, Period, Window, by_name};
+use super::values::{Endpoint, Name, Period, Until, Window, by_name};
 use crate::read_model_file;
 
 /// `[cluster]`: how a node finds the rest.
@@ -59,6 +59,13 @@ pub struct Engine {
     /// Forget calls older than this, as in 7d or 600s. It is fixed for the life of a cluster
     #[arg(long, env = "TIDEWATER_WINDOW", value_name = "DURATION")]
     pub window: Option<Written<Window>>,
+    /// Where a new cluster's window ends, as in 2026-04-01 for the history before that day. Later calls are refused, until
+    /// `tidewater advance` moves it on [default: now]
+    #[arg(long, env = "TIDEWATER_UNTIL", value_name = "DATE|now")]
+    pub until: Option<Written<Until>>,
+    /// Take calls that will have left the window by its end, as in a replay of a long history [default: false]
+    #[arg(long, env = "TIDEWATER_TAKE_OLD_CALLS", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub take_old_calls: Option<bool>,
     /// How vertices are placed: adaptive, hash (never move) or frozen (settle, then stop) [default: adaptive]
     #[arg(long, env = "TIDEWATER_PLACEMENT")]
     pub placement: Option<Written<Strategy>>,
@@ -110,6 +117,8 @@ impl Engine {
             programs: Some(settings.programs.iter().map(ToString::to_string).collect()),
             model: None,
             window: settings.window.map(|seconds| Written::of(format!("{seconds}s"))).transpose()?,
+            until: None,
+            take_old_calls: choices.take_old_calls.then_some(true),
             placement: Some(Written::of(settings.placement)?),
             route: Some(settings.route),
             repairs: choices.are_repairs_off.then_some(false),
@@ -123,6 +132,15 @@ impl Engine {
             gaps_per_source: Some(settings.source_budgets.gaps_per_source),
             sources_per_token: Some(settings.source_budgets.sources_per_token),
         })
+    }
+
+    /// Refuses an `until` that would do nothing.
+    pub fn ensure_window_to_end(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.until.is_none() || self.window.is_some(),
+            "--until says where a window ends; give --window too"
+        );
+        Ok(())
     }
 
     /// A settings file that has this section alone.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use tidewater_host::Address;
 use tidewater_model::Time;
+use tidewater_records::TimeFormat;
 
 /// Where a node is reached: `host:port`.
 #[derive(Clone, Debug)]
@@ -36,6 +37,32 @@ impl FromStr for Window {
             Ok((Ok(seconds @ 1..), 0)) => Ok(Self(seconds)),
             _ => Err(format!("{text:?} is not a window; give whole seconds or more, as in 600s or 7d")),
         }
+    }
+}
+
+/// Where a window ends: `now`, a time with its offset or in Unix seconds, or a day, which means its beginning in UTC.
+#[derive(Clone, Copy, Debug)]
+pub struct Until(pub tidewater_model::Until);
+
+impl FromStr for Until {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text == "now" {
+            return Ok(Self(tidewater_model::Until::Now));
+        }
+        let read = |text: &str| TimeFormat::default().parse(text.as_bytes()).ok();
+        let time = match text.parse::<u64>() {
+            // A smaller number, such as 20260331, is not meant as seconds.
+            Ok(seconds) => seconds.try_into().ok().filter(|&seconds| seconds >= 100_000_000),
+            Err(_) if text.contains(':') => read(text),
+            Err(_) => read(&format!("{text}T00:00:00Z")),
+        };
+        time.map(|time| Self(tidewater_model::Until::Date(time))).ok_or_else(|| {
+            format!(
+                "{text:?} is not a date; give now, 2026-04-01, or a time with its offset as in 2026-03-31T23:59:59Z"
+            )
+        })
     }
 }
 
@@ -70,4 +97,21 @@ impl FromStr for Name {
 /// Reads a flag's value as the settings file would.
 pub fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, value::Error> {
     T::deserialize(name.into_deserializer())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_window_is_read_in_every_form_that_names_one_moment_and_in_no_other() {
+        let read = |text: &str| text.parse::<Until>().map(|until| until.0.to_string()).ok();
+        for text in ["2026-04-01", "2026-04-01T00:00:00Z", "2026-04-01T02:00:00+02:00", "1775001600"] {
+            assert_eq!(read(text).as_deref(), Some("2026-04-01T00:00:00Z"), "{text}");
+        }
+        assert_eq!(read("now").as_deref(), Some("now"));
+        for text in ["", "20260401", "1775001600000", "2026-04-01T00:00:00", "01/04/2026", "2026-02-30", "yesterday"] {
+            assert_eq!(read(text), None, "{text}");
+        }
+    }
 }

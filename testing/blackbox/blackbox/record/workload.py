@@ -94,6 +94,8 @@ class Substream:
         rows = [self._must_not_apply(seq) for seq in self._unused[-5:]]
         spoilt = self.rng.randrange(len(rows))
         column, value = self.rng.choice(((0, "no spaces"), (2, "upsert"), (5, 0), (6, int(time.time()) + 86_400)))
+        if column == 6:  # only the date of a call between two numbers matters
+            rows[spoilt][2:6] = "insert", 1, 2, 1
         rows[spoilt][column] = value
         return rows, spoilt + 1
 

@@ -248,8 +248,10 @@ pub enum Scenario {
     LostCrossing,
     /// So is one that a replica has shown in its first superstep
     RecoveredCrossing,
-    /// History is replayed with a few calls that are far ahead, while workers crash.
+    /// An earlier release replays history with a few calls that are far ahead, while workers crash.
     WrongDates,
+    /// An operator moves the window's end back and on, while calls of any date are on their way into the log.
+    MovedWindow,
     /// A loss that only the store knows of halts the cluster however late the store returns
     LateStore,
     /// A list of coordinators that shrinks while one is down does not hide the loss of a write

@@ -150,6 +150,7 @@ impl Scenario {
             Self::WrongClock => time::wrong_clock(load).boxed_local(),
             Self::FullWindow => time::full_window(load).boxed_local(),
             Self::WrongDates => leaps::wrong_dates(load).boxed_local(),
+            Self::MovedWindow => window_end::moved_window(load).boxed_local(),
             Self::EmptyGraph => time::empty_graph(load).boxed_local(),
             Self::TrimClock => time::trim_clock(load).boxed_local(),
             Self::ReadOnlyStore => sickness::read_only_store(load).boxed_local(),

@@ -120,6 +120,7 @@ impl Scenario {
                 (settings.limits.snapshot_records, settings.limits.control_records_kept) = (10, 20)
             }
             Self::CoordinatorsApart => setup.spares = 0,
+            Self::MovedWindow => settings.window = Some(pick(rng, [700, 604_800])),
             Self::WrongDates => settings.window = Some(pick(rng, [20, 700, 604_800])),
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             // A simulated log cannot go back to before a trim.

@@ -1,6 +1,6 @@
-//! The rule that judges every move of stream time, for the leader, for gateways and for the importer.
+//! The rule by which earlier releases judged every move of stream time.
 
-use super::{Count, ENDED_CALLS_PER_CALL, ENDED_CALLS_PER_CALL_IN_ORDER, KEPT_CALLS_MIN, slice_length, stride};
+use super::{Count, ENDED_CALLS_PER_CALL, ENDED_CALLS_PER_CALL_IN_ORDER, slice_length, stride};
 use crate::Time;
 
 /// Weighs the calls that a move would end against the calls that speak for it.
@@ -19,10 +19,7 @@ pub struct Rule<F> {
 /// The time from some starting point to the end of a move.
 #[derive(Clone, Copy, Default)]
 struct Span {
-    /// The calls that counted at its start.
-    graph: u64,
-    /// The calls that have ended in it so far, and those that will have after the move.
-    ended_before: u64,
+    /// The calls that will have ended in it after the move.
     ended: u64,
     /// The calls that are dated in it, up to stream time.
     since: Count,
@@ -33,10 +30,6 @@ impl Span {
         let bonus = ENDED_CALLS_PER_CALL_IN_ORDER - ENDED_CALLS_PER_CALL;
         self.ended <= ENDED_CALLS_PER_CALL * self.since.calls + bonus * self.since.in_order + credit
     }
-
-    fn is_much(&self, ended: u64) -> bool {
-        ended > KEPT_CALLS_MIN.max(self.graph / 3)
-    }
 }
 
 impl<F: Fn(Time) -> Count> Rule<F> {
@@ -45,22 +38,8 @@ impl<F: Fn(Time) -> Count> Rule<F> {
         self.unpaid(time, evidence).next().is_none()
     }
 
-    /// Whether a move is not allowed, and would leave over a third of the graph ended without evidence.
-    pub(super) fn is_ruinous(&self, time: Time, evidence: u64) -> bool {
-        self.unpaid(time, evidence).any(|span| span.is_much(span.ended))
-    }
-
-    /// Whether with this move over a third of the graph has ended in a time that has next to no calls.
-    pub fn is_leap(&self, time: Time) -> bool {
-        self.spans(time).iter().any(|span| {
-            span.is_much(span.ended)
-                && !span.is_much(span.ended_before)
-                && span.ended > ENDED_CALLS_PER_CALL * span.since.calls
-        })
-    }
-
     /// About how many calls the move would end.
-    pub(super) fn ended_by(&self, time: Time) -> u64 {
+    fn ended_by(&self, time: Time) -> u64 {
         let (now, length) = (self.slice_of(self.now), self.slices_in(self.window));
         (now - length..(self.slice_of(time) - length).min(now + 1)).map(|slice| self.at(slice).calls).sum()
     }
@@ -80,14 +59,11 @@ impl<F: Fn(Time) -> Count> Rule<F> {
         }
         // Any stream pauses, so a near move is not judged over less than two strides.
         let start_max = if self.is_near(time) { target - 2 * self.slices_in(stride(self.window)) - 1 } else { now };
-        span.graph = (now - length..=now).map(|slice| self.at(slice).calls).sum();
         let mut spans = Vec::new();
         for start in (now - length * 4 / 5..=now).rev() {
             spans.extend((start <= start_max).then_some(span));
             let (newest, older) = (self.at(start), self.at(start - 1 - length).calls);
             span.since += newest;
-            span.graph = span.graph + older - newest.calls;
-            span.ended_before += older;
             span.ended += older;
         }
         spans

@@ -447,7 +447,7 @@ impl LogApplier {
             log_checksum: sequencer.log_checksum(),
             record_id: sequencer.record_id().or(self.inherited_record_id),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
-            stream_time: sequencer.describe_time(self.epoch.settings.window),
+            stream_time: sequencer.describe_time(),
             is_full_run: full_run.is_some(),
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),

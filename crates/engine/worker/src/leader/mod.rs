@@ -107,7 +107,6 @@ pub struct Leader {
     /// The tasks that are logging the last checkpoint, meeting and holds for leaps.
     committing: Option<Task>,
     meeting: Option<Task>,
-    holding: Vec<Task>,
     waited: Duration,
 }
 
@@ -145,7 +144,6 @@ impl Leader {
             pairing: None,
             committing: None,
             meeting: None,
-            holding: Vec::new(),
             waited: Duration::ZERO,
         }
     }
@@ -302,7 +300,7 @@ impl Leader {
         // The preview is ahead of the applier, and writers whose claims it has read must not wait for its end.
         self.requests.withdraw_sources();
         let wave = preview.wave(updates);
-        self.requests.show(preview.sequencer(), self.epoch.settings.window);
+        self.requests.show(preview.sequencer());
         if wave.purpose != Purpose::Preview {
             self.applier.take_import(preview.position(), self.scheduler.edges());
             self.preview = None;
@@ -313,7 +311,7 @@ impl Leader {
     async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         self.requests.withdraw_sources();
         let mut wave = self.applier.wave(updates)?;
-        self.requests.show(self.applier.sequencer(), self.epoch.settings.window);
+        self.requests.show(self.applier.sequencer());
         wave.plan = self.applier.finish(self.cutoffs.as_mut()).await?.map(|applied| self.declare(applied));
         Ok(wave)
     }
@@ -371,11 +369,6 @@ impl Leader {
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
         let (now, taken) = (self.now(), applied.taken);
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
-        let (first, named) = (plan.stream_time.kept_leap, plan.stream_time.named_leap);
-        let holds = self.control.read(|state| state.due_leap_holds(plan.cutoff, first, named));
-        if !holds.is_empty() {
-            self.holding = holds.into_iter().map(|record| self.propose_in_background(record)).collect();
-        }
         let record = ControlRecord::Declare {
             epoch: self.epoch.number,
             term: self.epoch.term.number,

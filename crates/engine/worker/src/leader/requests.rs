@@ -1,4 +1,4 @@
-//! Where readers ask the leader for a pinned superstep, and about sources and stream time.
+//! Where readers ask the leader for a pinned superstep, and about sources.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -6,8 +6,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use tidewater_compute::publish::PINS_MAX;
 use tidewater_host::Watched;
-use tidewater_model::leap::StreamCounts;
-use tidewater_model::{Position, Superstep, Time};
+use tidewater_model::{Position, Superstep};
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
 use tidewater_protocol::sources::{SkippedMarks, Sources};
 
@@ -28,8 +27,6 @@ pub struct LeaderRequests {
     to_pass: Watched<Superstep>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,
-    /// Likewise.
-    counts: Watched<Option<(Position, StreamCounts)>>,
     unmet: Watched<UnmetConditions>,
 }
 
@@ -40,14 +37,8 @@ impl LeaderRequests {
         self.withdraw_sources();
     }
 
-    pub(super) fn show(&self, sequencer: &Sequencer, window: Option<Time>) {
+    pub(super) fn show(&self, sequencer: &Sequencer) {
         self.sources.update(|shown| *shown = Some((sequencer.position(), Arc::clone(sequencer.sources()))));
-        self.counts.update(|shown| *shown = Some((sequencer.position(), sequencer.stream_counts(window))));
-    }
-
-    /// Waits until the leader has taken in the log up to `position`, and gives its counts of calls.
-    pub(crate) async fn stream_counts(&self, position: Position) -> (Position, StreamCounts) {
-        self.counts.until(|shown| shown.as_ref().filter(|(reached, _)| *reached >= position).cloned()).await
     }
 
     pub(super) fn update_unmet(&self, change: impl FnOnce(&mut UnmetConditions)) {

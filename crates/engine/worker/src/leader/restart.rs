@@ -77,7 +77,7 @@ impl Leader {
         if sequencer.log_checksum() != log_checksum {
             return Err(EpochError::CannotRepair("the log has other records than the workers have applied"));
         }
-        self.requests.show(sequencer, self.epoch.settings.window);
+        self.requests.show(sequencer);
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
-use tidewater_model::leap::{LeapState, StreamCounts};
+use tidewater_model::leap::LeapState;
 use tidewater_model::{
     Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
     Window,
@@ -89,7 +89,7 @@ pub struct Sequencer {
     advanced_to: Option<Time>,
     /// Copied on write, so that a checkpoint costs the superstep only a pointer.
     sources: Arc<Sources>,
-    /// Only with a window, and from the first dated record on.
+    /// Only with a window, and if an earlier release has logged a dated record.
     leap_guard: Option<LeapGuard>,
 }
 
@@ -194,42 +194,14 @@ impl Sequencer {
         self.leap_guard.clone().map(Into::into)
     }
 
-    pub(super) fn describe_time(&self, window: Option<Time>) -> StreamTime {
+    pub(super) fn describe_time(&self) -> StreamTime {
         let guard = self.leap_guard.as_ref();
         StreamTime {
             time: self.stream_time(),
             is_advanced: self.advanced_to == Some(self.stream_time()),
             is_live: guard.is_some_and(LeapGuard::is_live),
-            reach: guard
-                .zip(window)
-                .map_or(self.stream_time(), |(guard, window)| guard.reach(window, self.stream_time())),
-            counted: guard.zip(window).map_or(0, |(guard, window)| guard.counted(window, self.stream_time())),
-            needs_census: window.is_some_and(|window| {
-                guard.map_or(self.stream_time() > 0, |guard| guard.needs_census(window, self.stream_time()))
-            }),
-            named_leap: guard.and_then(LeapGuard::named_leap),
             waiting: guard.and_then(LeapGuard::waiting),
-            kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
         }
-    }
-
-    /// What the dates of a file or a chunk are held against.
-    pub(super) fn stream_counts(&self, window: Option<Time>) -> StreamCounts {
-        let time = self.stream_time();
-        let Some(window) = window else { return StreamCounts { time, ..StreamCounts::default() } };
-        let describe = |guard: &LeapGuard| StreamCounts {
-            time,
-            is_live: guard.is_live(),
-            counted: guard.counted(window, time),
-            slices: guard.slices(),
-        };
-        if let Some(guard) = self.leap_guard.as_ref().filter(|guard| !guard.has_released_rule()) {
-            return describe(guard);
-        }
-        // The counts are those by which this build's first record will be judged.
-        let mut guard = self.leap_guard.clone().unwrap_or_else(|| LeapGuard::new(window, time));
-        guard.leave_released_rule(window, time, &self.sources, self.leap_guard.is_none());
-        describe(&guard)
     }
 
     pub(crate) fn advance(&mut self, time: Time) {
@@ -341,9 +313,9 @@ impl Sequencer {
             }
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
-        let (time, position) = (self.stream_time(), self.position());
+        let time = self.stream_time();
         if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
-            let mut judge = guard.judge(window, if admitted.is_some() { time_before } else { time }, position, dating);
+            let mut judge = guard.judge(window, if admitted.is_some() { time_before } else { time }, dating);
             if let Some((slices, AdmittedChunk { chunk, repeats, .. })) = &admitted {
                 judge.count_chunk(slices, new_rows(chunk, repeats), time);
             }
@@ -370,7 +342,7 @@ impl Sequencer {
     ) {
         let (mut now, position) = (self.stream_time(), self.position());
         let guard = self.leap_guard.as_mut().zip(settings.window);
-        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, position, dating));
+        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
         let marks_max = settings.limits.skipped_marks_max;
         Arc::make_mut(&mut self.sources).admit_batch(position, batch, marks_max, |index, change| {
             let fields = batch.fields.get(index);

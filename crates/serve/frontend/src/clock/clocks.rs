@@ -11,10 +11,12 @@ use crate::limits::clock_clocks::{NOTED_BOOTS_MAX, UNDISTURBED_MIN};
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_model::{Time, clock_lead_max};
+use tidewater_model::Time;
+use tidewater_model::leap::released_lead_max;
 use tidewater_protocol::control::TimeNote;
 
 use super::runs::Run;
@@ -136,9 +138,9 @@ impl Stream {
         self.reached.is_some_and(|stream| self.is_far_behind(reading, stream))
     }
 
-    /// Whether a reading is further behind a time than an insert may be ahead of the present.
+    /// Whether a reading is further behind a time than any release has let an insert be ahead of the present.
     fn is_far_behind(self, reading: Reading, time: Reading) -> bool {
-        time.0 - reading.0 > 1000 * i64::from(clock_lead_max(self.window)) + WRONG_MS as i64
+        time.0 - reading.0 > 1000 * i64::from(released_lead_max(self.window)) + WRONG_MS as i64
     }
 }
 
@@ -247,6 +249,19 @@ impl Clocks {
         let is_usable = |&reading: &Reading| !self.has_jumped(own) && !self.is_leap(reading);
         let rough = || median_within(&self.witnesses(), leeway_ms).filter(is_usable);
         self.present(own, now).or_else(|| Some(rough()?.time(now)))
+    }
+
+    /// The present, or else the time of another node that most clocks share. It is never this node's own word.
+    pub(super) fn likely(&self, own: Reading, now: Duration) -> Option<Time> {
+        let guess = || {
+            let mut candidates = self.machine_readings();
+            if candidates.is_empty() {
+                candidates.extend(self.readings.iter().filter(|(node, _)| **node != Node::Own).map(|(_, &it)| it));
+            }
+            let support = |it: Reading| self.readings.values().filter(|other| other.agrees_with(it)).count();
+            candidates.into_iter().max_by_key(|&it| (support(it), Reverse(it))).filter(|_| !self.has_jumped(own))
+        };
+        self.present(own, now).or_else(|| Some(guess()?.time(now)))
     }
 
     /// A machine's time that is later than the present, and that only this node's memory speaks against. This node's

@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Address, Host, RETRY_PAUSE, Watched};
+use tidewater_model::leap::stride;
 use tidewater_model::{Time, clock_lead_max};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::Member;
@@ -19,7 +20,7 @@ use tidewater_protocol::rpc::ask;
 use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
 use super::runs::Run;
-use crate::limits::clock_cluster_clock::{READING_INTERVAL, READING_LIMIT};
+use crate::limits::clock_cluster_clock::{AGREEMENT_WAIT, READING_INTERVAL, READING_LIMIT};
 
 /// In a larger cluster, each poll asks a different few.
 const WORKERS_PER_POLL: usize = 8;
@@ -33,6 +34,9 @@ pub struct Present {
     pub time_max: Time,
     /// A later time up to this one is refused only for now, since it is punctual by a machine that may be right.
     pub disputed_max: Time,
+    /// Whether most machines have outvoted the clock that the cluster went by, and nothing has borne them out yet. Senders
+    /// may do that, so `now` is then no date for a call.
+    pub is_unproven: bool,
 }
 
 /// What one node has said of its clocks.
@@ -50,30 +54,61 @@ pub(crate) struct ClusterClock {
     control: Control,
     clocks: Watched<Clocks>,
     advance: Mutex<Advance>,
+    /// When a poll last left the present known, or else when the first began.
+    known_at: Mutex<Option<Duration>>,
 }
 
 impl ClusterClock {
     /// It knows no time until [`keep_reading`](Self::keep_reading) is run.
     pub(crate) fn new(host: &Host, control: &Control) -> Self {
-        Self { host: host.clone(), control: control.clone(), clocks: Watched::default(), advance: Mutex::default() }
+        let (clocks, advance, known_at) = Default::default();
+        Self { host: host.clone(), control: control.clone(), clocks, advance, known_at }
     }
 
-    /// Waits for the cluster to start and, if it has a window, for clocks to agree. `None` if the control log fails.
+    /// Waits for the cluster to start, and for its clocks to give a time. `None` if the control log fails.
     pub(crate) async fn present(&self) -> Option<Present> {
         let lead_max = self.control.until(|state| Some(state.cluster_settings()?.clock_lead_max)).await.ok()?;
+        Some(self.clocks.until(|clocks| self.present_by(clocks, lead_max)).await)
+    }
+
+    fn present_by(&self, clocks: &Clocks, lead_max: Option<Time>) -> Option<Present> {
         let Some(lead_max) = lead_max else {
-            // Without a window a wrong time harms nothing else, so no write need wait.
-            let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
-            let now = self.agreed_time().unwrap_or_else(own);
-            return Some(Present { now, time_max: Time::MAX, disputed_max: Time::MAX });
+            // Without a window a wrong time harms nothing else, so no write need wait for agreement.
+            let now = clocks.likely(self.own_reading(), self.host.runtime.uptime())?;
+            return Some(Present { now, time_max: Time::MAX, disputed_max: Time::MAX, is_unproven: false });
         };
-        let present = |clocks: &mut Clocks| {
-            let now = self.rough_present(clocks, lead_max)?;
-            let rival = clocks.rival_present(self.host.runtime.uptime()).unwrap_or(now);
-            let [time_max, disputed_max] = [now, rival].map(|time| time.saturating_add(lead_max));
-            Some(Present { now, time_max, disputed_max })
+        let now = self.rough_present(clocks, lead_max)?;
+        let rival = clocks.rival_present(self.host.runtime.uptime()).unwrap_or(now);
+        let [time_max, disputed_max] = [now, rival].map(|time| time.saturating_add(lead_max));
+        Some(Present { now, time_max, disputed_max, is_unproven: clocks.is_unproven() })
+    }
+
+    fn known_present(&self) -> Option<Present> {
+        let lead_max = self.lead_max();
+        self.clocks.with(|clocks| self.present_by(clocks, lead_max))
+    }
+
+    /// For a window that ends now: a time that has come, the latest that an insert may have, and the latest that may yet
+    /// prove right.
+    pub(crate) fn limits(&self, stream_time: Time) -> Option<(Time, Time, Time)> {
+        let Some(Present { now, time_max, disputed_max, is_unproven }) = self.known_present() else {
+            let time_max = self.safe_time_max(stream_time)?;
+            return Some((time_max.saturating_sub(self.lead_max()?), time_max, Time::MAX));
         };
-        Some(self.clocks.until(present).await)
+        Some((if is_unproven { stream_time.min(now) } else { now }, time_max, disputed_max))
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        let known_at = *self.known_at.lock();
+        self.known_present().is_none() && known_at.is_none_or(|at| self.host.runtime.now() < at + AGREEMENT_WAIT)
+    }
+
+    pub(crate) fn likely_time(&self) -> Option<Time> {
+        self.clocks.with(|clocks| clocks.likely(self.own_reading(), self.host.runtime.uptime()))
+    }
+
+    pub(crate) async fn await_likely_time(&self) -> Time {
+        self.clocks.until(|clocks| clocks.likely(self.own_reading(), self.host.runtime.uptime())).await
     }
 
     /// The latest time that an insert may have while [`present`](Self::present) is not known. It takes no more off the
@@ -97,10 +132,6 @@ impl ClusterClock {
         self.clocks.with(|clocks| clocks.present(self.own_reading(), self.host.runtime.uptime()))
     }
 
-    pub(crate) fn is_unproven(&self) -> bool {
-        self.clocks.with(|clocks| clocks.is_unproven())
-    }
-
     pub(crate) fn wrong_clocks(&self) -> Vec<WrongClock> {
         self.clocks.with(|clocks| clocks.wrong())
     }
@@ -109,7 +140,7 @@ impl ClusterClock {
     pub(crate) fn next_stream_time(&self, stream_time: Time, window: Time) -> Option<Time> {
         // In short steps, so that it stops soon after enough has been freed, or if no news of that comes.
         let present = self.clocks.with(|clocks| self.rough_present(clocks, clock_lead_max(window)))?;
-        let limit = present.min(stream_time.saturating_add(clock_lead_max(window).max(1)));
+        let limit = present.min(stream_time.saturating_add(stride(window).min(3600)));
         self.advance.lock().due(stream_time, limit, self.host.runtime.now())
     }
 
@@ -151,6 +182,7 @@ impl ClusterClock {
     }
 
     async fn keep_polling(&self, stream_time: impl Fn() -> Option<Time>) {
+        *self.known_at.lock() = Some(self.host.runtime.now());
         for poll in 0.. {
             if let Some(window) = self.control.read(|state| state.cluster_settings()?.window) {
                 let stream_time = stream_time();
@@ -158,6 +190,9 @@ impl ClusterClock {
                 self.recall_note();
             }
             self.read_some_clocks(poll).await;
+            if self.known_present().is_some() {
+                *self.known_at.lock() = Some(self.host.runtime.now());
+            }
             let is_agreed = self.clocks.with(|clocks| clocks.present(self.own_reading(), Duration::ZERO).is_some());
             self.host.runtime.sleep(if is_agreed { READING_INTERVAL } else { RETRY_PAUSE }).await;
         }

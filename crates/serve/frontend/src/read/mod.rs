@@ -26,7 +26,6 @@ use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Semaphore, Task};
-use tidewater_model::leap::StreamCounts;
 use tidewater_model::{Position, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::anchor::Objection;
@@ -37,7 +36,7 @@ use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
 use tidewater_protocol::sources::{
-    Intent, Overlap, Repeats, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict,
+    Intent, Overlap, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict,
 };
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
@@ -141,7 +140,7 @@ pub(crate) struct ReaderState {
     pub(crate) host: Host,
     pub(crate) control: Control,
     pub(crate) selector: Arc<ReplicaSelector>,
-    clock: Arc<ClusterClock>,
+    pub(crate) clock: Arc<ClusterClock>,
     lookups: Lookups,
     pin_requests: [Semaphore; REPLICAS_MAX],
     /// Reads take no floor from a control log that the witnesses have not confirmed as the cluster's.
@@ -347,16 +346,6 @@ impl Reader {
         Ok(self.ask_leader(to_worker::HasSeen { ids }, wait).await?.1)
     }
 
-    /// What the leader knows of a write's ids, and the position that it is as of: this one or a later one.
-    pub async fn repeats_in(
-        &self,
-        intent: Intent,
-        position: Position,
-        wait: Duration,
-    ) -> Result<(Position, Repeats), ReadError> {
-        self.ask_leader(to_worker::CountRepeats { position, intent }, wait).await
-    }
-
     /// Likewise where files and other writers could have the same calls.
     pub async fn overlap(&self, position: Position, wait: Duration) -> Result<(Position, Overlap), ReadError> {
         self.ask_leader(to_worker::Overlap { position }, wait).await
@@ -396,19 +385,14 @@ impl Reader {
         Ok(self.ask_leader(to_worker::UnmetIn { positions }, wait).await?.1)
     }
 
-    /// The leader's stream time and counts of calls, as of `position` or later.
-    pub async fn stream_counts(&self, position: Position, wait: Duration) -> Result<StreamCounts, ReadError> {
-        Ok(self.ask_leader(to_worker::CountCalls { position }, wait).await?.1)
-    }
-
-    /// `None` if the cluster has not started, or has a window and too few clocks that agree, even after `wait`.
+    /// `None` if the cluster has not started, or the clocks give no time that can be trusted, even after `wait`.
     pub async fn present(&self, wait: Duration) -> Option<Present> {
         self.0.host.runtime.within(wait, self.0.clock.present()).await?
     }
 
     /// The latest time that an insert may have while there is no [present](Self::present). `None` without a window.
     pub fn safe_time_max(&self) -> Option<Time> {
-        self.0.clock.safe_time_max(self.latest().map_or(0, |latest| latest.value.stream_time.time))
+        self.0.clock.safe_time_max(self.stream_time())
     }
 
     /// The time that the cluster's clocks agree on, if they do.
@@ -416,9 +400,14 @@ impl Reader {
         self.0.clock.agreed_time()
     }
 
-    /// Whether most machines have outvoted the clock that the cluster went by, and nothing has borne them out yet.
-    pub fn is_present_unproven(&self) -> bool {
-        self.0.clock.is_unproven()
+    /// That, or else the time that most of the other nodes tell. It dates what moves no window, such as a mark.
+    pub fn likely_time(&self) -> Option<Time> {
+        self.0.clock.likely_time()
+    }
+
+    /// Whether the present is not known only because the clocks have had but a moment to be read, or to agree again.
+    pub fn is_present_awaited(&self) -> bool {
+        self.0.clock.is_awaited()
     }
 
     /// Takes an operator's word that the clocks are right, for every gateway. Returns their time, if they agree on one.
@@ -429,12 +418,6 @@ impl Reader {
     /// Which of the workers, the active coordinator and this node differ from it.
     pub fn wrong_clocks(&self) -> Vec<WrongClock> {
         self.0.clock.wrong_clocks()
-    }
-
-    /// Where to move stream time while inserts are refused, if a move is due.
-    pub(crate) fn next_stream_time(&self) -> Option<Time> {
-        let latest = self.latest()?;
-        self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
     }
 
     /// The pins that come later than the first are released.

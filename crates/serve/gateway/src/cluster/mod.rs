@@ -226,26 +226,20 @@ impl Cluster {
         self.connected()?.control().read(|state| state.cluster_settings()?.window)
     }
 
-    /// No write is taken until it is known which times are allowed.
+    /// Waits a little for the clocks to agree, unless they did not for the last request either.
     pub async fn clock(&self) -> Result<Clock, Refusal> {
-        let present = self.reader(START_WAIT).await?.present(START_WAIT).await;
-        present.map(Clock::from).ok_or_else(no_clock)
-    }
-
-    /// The same, or else a clock that allows only the times that are safe whichever machine is right.
-    pub async fn clock_for_batch(&self) -> Result<Clock, Refusal> {
         let reader = self.reader(START_WAIT).await?;
         let wait = if self.are_clocks_in_doubt.load(Ordering::Relaxed) { Duration::ZERO } else { START_WAIT };
         let present = reader.present(wait).await;
-        let clock = present.map(Clock::from).or_else(|| reader.safe_time_max().map(Clock::in_doubt));
-        self.are_clocks_in_doubt.store(clock.is_some_and(|clock| clock.is_in_doubt), Ordering::Relaxed);
-        clock.ok_or_else(no_clock)
+        let settings = reader.control().read(|state| state.cluster_settings());
+        self.are_clocks_in_doubt.store(present.is_none() && settings.is_some(), Ordering::Relaxed);
+        let has_window = settings.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?.window.is_some();
+        Ok(Clock { now: present.filter(|present| !present.is_unproven).map(|present| present.now), has_window })
     }
-}
 
-fn no_clock() -> Refusal {
-    Refusal::unavailable(
-        "the cluster has not started, or this gateway cannot reach two clocks that agree on the time, or theirs is far \
-         from the last that the cluster knew. If it is right, run `tidewater confirm-time`",
-    )
+    /// The date of what moves no window, such as a mark. A gateway's own clock is never enough for that.
+    pub fn likely_time(&self) -> Result<Time, Refusal> {
+        let why = "this gateway has yet to read the clock of a worker or a coordinator, and dates nothing by its own";
+        self.connected().and_then(Reader::likely_time).ok_or_else(|| Refusal::unavailable(why))
+    }
 }

@@ -1,12 +1,12 @@
 //! Updates as the log holds them, which is how Tidewater's own tools send them. They are trusted no more for that.
 
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Record};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Record};
 
 use super::{Clock, Subscribers, too_many_updates};
 use crate::refusal::Refusal;
 
 /// The sender has read the subscribers' numbers already, so these are ids.
-pub fn parse(body: &[u8], clock: Clock, _: &mut Subscribers) -> Result<Batch, Refusal> {
+pub fn parse(body: &[u8], _: Clock, _: &mut Subscribers) -> Result<Batch, Refusal> {
     let rules = "it must be a batch whose sources are valid and whose weights are at least 1, and just 1 with fields";
     let mut batch = match Record::decode(body) {
         Ok(Record::Batch(batch)) => batch,
@@ -15,11 +15,6 @@ pub fn parse(body: &[u8], clock: Clock, _: &mut Subscribers) -> Result<Batch, Re
     };
     if batch.updates.len().max(batch.sources.len()) > BATCH_UPDATES_MAX {
         return Err(too_many_updates());
-    }
-    for (row, update) in (1..).zip(&batch.updates) {
-        if let Change::Insert(edge) = update.change {
-            clock.check(edge.time).map_err(|fault| fault.in_row(row))?;
-        }
     }
     if batch.sources.len() > 1 {
         drop_unused_sources(&mut batch);

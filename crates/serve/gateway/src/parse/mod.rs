@@ -17,7 +17,6 @@ use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
-use tidewater_frontend::Present;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Time, Update, VertexId};
 use tidewater_records::NumberFlaw;
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
@@ -40,50 +39,25 @@ pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
     }
 }
 
-/// What the times in a request are held against.
+/// Why a gateway may not know the present, and what to do about it.
+pub const CLOCKS_IN_DOUBT: &str = "the machines' clocks do not agree, with each other or with the last time that the cluster knew, or too few can be read";
+pub const CLOCKS_ADVICE: &str = "check the clocks, and that the workers run. If the clocks are right, as after a long stop, \
+                                 run `tidewater advance now`";
+
+/// What a request needs to know of the cluster's time.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    pub now: Time,
-    pub time_max: Time,
-    /// Whether the present is not known. `time_max` is then only a bound, and a later time may yet prove right.
-    pub is_in_doubt: bool,
-    /// The latest time that may yet prove right.
-    pub disputed_max: Time,
+    /// The time of an insert that brings none. `None` while the clocks are in doubt.
+    pub now: Option<Time>,
+    pub has_window: bool,
 }
 
 impl Clock {
-    pub fn in_doubt(time_max: Time) -> Self {
-        Self { now: time_max, time_max, is_in_doubt: true, disputed_max: Time::MAX }
-    }
-
-    /// So that one bad clock cannot empty a windowed graph.
-    pub fn check(self, time: Time) -> Result<Time, Fault> {
-        let Self { now, time_max, disputed_max, .. } = self;
-        if time <= time_max {
-            Ok(time)
-        } else if time <= disputed_max {
-            Err(Fault::ClocksInDoubt { time_max })
-        } else {
-            Err(Fault::Future { time, now, lead_max: time_max - now })
-        }
-    }
-
-    /// Fields end with the window, so they need one. Only a cluster without one allows every time.
+    /// Fields end with the window, so they need one.
     pub fn ensure_window(self) -> Result<(), Refusal> {
         let detail = "a call's duration, kind, answered, imei and cell are kept only by a cluster that was started with \
                       --window. Nothing of this write was applied";
-        if self.time_max == Time::MAX { Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail)) } else { Ok(()) }
-    }
-
-    /// The time of an insert that brings none.
-    fn date(self) -> Result<Time, Fault> {
-        if self.is_in_doubt { Err(Fault::ClocksInDoubt { time_max: self.time_max }) } else { Ok(self.now) }
-    }
-}
-
-impl From<Present> for Clock {
-    fn from(Present { now, time_max, disputed_max }: Present) -> Self {
-        Self { now, time_max, is_in_doubt: false, disputed_max }
+        if self.has_window { Ok(()) } else { Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail)) }
     }
 }
 
@@ -108,14 +82,8 @@ pub enum Fault {
     SeveralCalls(&'static str),
     #[error("`time` is {0}, which is after the year 2106; send Unix seconds, not milliseconds")]
     Milliseconds(u64),
-    #[error("`time` is {time}, over {lead_max} s ahead of the cluster's clock ({now}); check the sender's clock")]
-    Future { time: Time, now: Time, lead_max: Time },
-    #[error(
-        "the machines' clocks do not agree, with each other or with the last time that the cluster knew, or too few can \
-         be read, so an insert needs a `time` of at most {time_max}; check the clocks, and that the workers run. If the \
-         clocks are right, as after a long stop, run `tidewater confirm-time`"
-    )]
-    ClocksInDoubt { time_max: Time },
+    #[error("{CLOCKS_IN_DOUBT}, so an insert needs a `time`; {CLOCKS_ADVICE}")]
+    ClocksInDoubt,
     #[error(transparent)]
     Source(#[from] InvalidSource),
     #[error("{0}")]
@@ -127,7 +95,7 @@ impl Fault {
     pub fn in_row(self, row: usize) -> Refusal {
         match self {
             // The sender may be right, so it must try again and not give the call up.
-            Self::ClocksInDoubt { .. } => Refusal::unavailable(self),
+            Self::ClocksInDoubt => Refusal::unavailable(self),
             _ => Refusal::bad_row(row, self),
         }
     }
@@ -149,11 +117,11 @@ impl Fields<'_> {
     fn change(&self, clock: Clock, origin: Origin<'_>, subscribers: &mut Subscribers) -> Result<Change, Fault> {
         let mut id = |field, text| subscribers.read(origin, field, text);
         let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
-        let (src, time) = (id("src", self.src)?, self.time(clock)?);
+        let (src, time) = (id("src", self.src)?, self.time()?);
         match self.op {
             b"insert" => {
                 let (dst, weight) = (id("dst", self.dst)?, self.weight()?);
-                Ok(Change::Insert(Edge { src, dst, weight, time: time.map_or_else(|| clock.date(), Ok)? }))
+                Ok(Change::Insert(Edge { src, dst, weight, time: time.or(clock.now).ok_or(Fault::ClocksInDoubt)? }))
             }
             b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
             b"" => Err(Fault::Missing("op")),
@@ -177,10 +145,10 @@ impl Fields<'_> {
         if self.weight.is_empty() { Ok(DEFAULT_WEIGHT) } else { Ok(number("weight", self.weight, WEIGHTS)? as u32) }
     }
 
-    fn time(&self, clock: Clock) -> Result<Option<Time>, Fault> {
+    fn time(&self) -> Result<Option<Time>, Fault> {
         match whole_number(self.time) {
             _ if self.time.is_empty() => Ok(None),
-            Some(time) => clock.check(time.try_into().map_err(|_| Fault::Milliseconds(time))?).map(Some),
+            Some(time) => time.try_into().map(Some).map_err(|_| Fault::Milliseconds(time)),
             None => Err(Fault::Number { field: "time", found: quoted(self.time), allowed: TIMES }),
         }
     }

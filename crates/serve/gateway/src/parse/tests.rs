@@ -9,7 +9,7 @@ use tidewater_model::format::Format;
 
 use super::*;
 
-const CLOCK: Clock = Clock { now: 1_700_000_000, time_max: Time::MAX, is_in_doubt: false, disputed_max: Time::MAX };
+const CLOCK: Clock = Clock { now: Some(1_700_000_000), has_window: false };
 const HEADER: &str = "source,seq,op,src,dst,weight,time\n";
 
 fn id() -> impl Strategy<Value = VertexId> {
@@ -144,17 +144,12 @@ fn weight_defaults_to_one_and_time_to_now() {
     let batch =
         csv::parse(format!("\u{feff}{HEADER}\"a\",1,insert,1,2,,").as_bytes(), CLOCK, &mut Subscribers::default())
             .unwrap();
-    assert_eq!(batch.updates[0].change, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: CLOCK.now }));
+    assert_eq!(batch.updates[0].change, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: CLOCK.now.unwrap() }));
 }
 
 #[test]
 fn every_format_keeps_to_the_same_limits() {
     let insert = |time| ("a".to_string(), 0, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
-    for (parse, body) in bodies(&[insert(CLOCK.now + 3600), insert(CLOCK.now + 3601)]) {
-        assert!(parse(&body, CLOCK, &mut Subscribers::default()).is_ok());
-        let limited = Clock { time_max: CLOCK.now + 3600, disputed_max: CLOCK.now + 3600, ..CLOCK };
-        assert_eq!(parse(&body, limited, &mut Subscribers::default()).unwrap_err().row, Some(2));
-    }
     for (count, accepted) in [(BATCH_UPDATES_MAX, true), (BATCH_UPDATES_MAX + 1, false)] {
         for (parse, body) in bodies(&vec![insert(0); count]) {
             assert_eq!(parse(&body, CLOCK, &mut Subscribers::default()).is_ok(), accepted);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
-use tidewater_api::{ConfirmedTime, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
+use tidewater_api::{MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
 use tidewater_cluster::control::Control;
 use tidewater_frontend::ReadError;
 use tidewater_model::Omission;
@@ -19,7 +19,6 @@ use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::Writes;
 
 /// How long a replica that has made a full run may take to be in step again, before the next is left unchecked.
 const CATCHING_UP_LIMIT: Duration = Duration::from_secs(120);
@@ -93,25 +92,6 @@ pub async fn migration(
     let MigrationCap { bytes_per_s } = body.json(&headers).await?;
     security.audit().record(&caller, vec![Action::CapMigration { bytes_per_s }]).await?;
     change_orders(&control, |orders| orders.migration_bytes_per_s = bytes_per_s).await
-}
-
-/// Confirm that the clocks are right
-///
-/// A cluster with a window doubts clocks that are far from the last time that it knew, as they are after a long stop
-/// of every machine, or the restore of an old backup. Calls that wait for stream time then count, if they are dated up
-/// to the present. If the clocks are wrong after all, the window moves for good.
-#[utoipa::path(post, path = "/v1/admin/confirm-time", tag = "Administration",
-    responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
-)]
-pub async fn confirm_time(
-    State(cluster): State<Arc<Cluster>>,
-    State(writes): State<Arc<Writes>>,
-) -> Result<Json<ConfirmedTime>, Refusal> {
-    let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
-               and start the workers";
-    let present = order_in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
-    let present = present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
-    Ok(Json(ConfirmedTime { present, position: writes.confirm_time(present).await? }))
 }
 
 /// Switch a program off, or on again

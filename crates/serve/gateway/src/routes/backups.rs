@@ -14,7 +14,7 @@ use futures::future::{OptionFuture, try_join_all};
 use serde::Deserialize;
 use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
-use tidewater_model::{Record, Time};
+use tidewater_model::Record;
 use tidewater_past::{case, snapshot};
 use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
@@ -115,8 +115,8 @@ pub async fn end_hold(
     let HoldEnd { id, backed_up } = body.json(&headers).await?;
     let reader = cluster.reader(START_WAIT).await?;
     let control = reader.control();
-    let time = reader.agreed_time().unwrap_or_else(|| control.host().runtime.unix_time().as_secs() as Time);
-    in_time(control.end_hold(id, backed_up.map(|cutoff| FinishedBackup { cutoff, time }))).await.map(Json)
+    let backup = backed_up.map(|cutoff| cluster.likely_time().map(|time| FinishedBackup { cutoff, time }));
+    in_time(control.end_hold(id, backup.transpose()?)).await.map(Json)
 }
 
 /// Which object.

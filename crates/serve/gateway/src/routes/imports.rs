@@ -8,8 +8,7 @@ use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{
-    Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportTimes, ImportedFiles,
-    RecentSpan,
+    Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, RecentSpan,
 };
 use tidewater_model::{Import, KnownFile, SourceChange, Time, Window};
 use tidewater_protocol::sources::{Intent, Overlap, Sources};
@@ -22,7 +21,7 @@ use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
-use crate::writes::{LEADER_LIMIT, UnsentNodes, Writes, stream_counts};
+use crate::writes::{LEADER_LIMIT, UnsentNodes, Writes};
 
 const CHECKS_AT_ONCE: usize = 8;
 
@@ -63,20 +62,6 @@ pub async fn end(
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let ImportEnd { import } = body.json(&headers).await?;
     Ok(Json(Acknowledgement { position: writes.end_import(&caller, import).await? }))
-}
-
-/// Count the recent calls
-///
-/// For `tidewater import`, which rejects a few rows whose dates would end many of those calls.
-#[utoipa::path(get, path = "/v1/imports/times", tag = "Writes",
-    responses((status = OK, description = "As of all that was logged", body = ImportTimes)),
-)]
-pub async fn times(
-    State(cluster): State<Arc<Cluster>>,
-    State(writes): State<Arc<Writes>>,
-) -> Result<Json<ImportTimes>, Refusal> {
-    writes.take_census().await?;
-    Ok(Json(ImportTimes { counts: stream_counts(&cluster).await? }))
 }
 
 /// How much of the log an answer must reflect.

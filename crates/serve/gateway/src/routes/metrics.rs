@@ -66,6 +66,8 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("epoch", "Counts recoveries, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
+        let is_held = reader.control().read(|state| state.ways_back().next().is_some());
+        gauge("stream_time_leapt", "1 while the graph from before an earlier release's leap is kept", is_held.into());
         let differences = reader.control().read(|state| state.refused_epochs().len());
         gauge("result_differences", "Epochs whose results have differed from another replica's", differences as f64);
         gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
@@ -112,13 +114,8 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
         ("stream_time_advanced", "1 if full memory has moved it on", summary.stream_time.is_advanced.into()),
         (
             "waiting_calls",
-            "Calls too far ahead of stream time to count",
+            "Calls that an earlier release left too far ahead of stream time to count",
             summary.stream_time.waiting.map_or(0, |it| it.calls) as f64,
-        ),
-        (
-            "stream_time_leapt",
-            "1 while the graph from before a leap is kept",
-            summary.stream_time.kept_leap.is_some().into(),
         ),
         (
             "protected_workers",

@@ -3,6 +3,7 @@
 #![allow(clippy::too_many_arguments, reason = "a handler takes one for each thing that it extracts")]
 
 mod admin;
+mod advance;
 mod alerts;
 mod backups;
 mod console;
@@ -103,7 +104,6 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(writes::log_chunk))
         .routes(routes!(imports::begin))
         .routes(routes!(imports::end))
-        .routes(routes!(imports::times))
         .routes(routes!(imports::overlap))
         .routes(routes!(imports::spans))
         .routes(routes!(imports::files))
@@ -114,7 +114,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(admin::skip))
         .routes(routes!(admin::retire))
         .routes(routes!(admin::migration))
-        .routes(routes!(admin::confirm_time))
+        .routes(routes!(advance::advance))
         .routes(routes!(admin::program))
         .routes(routes!(shadows::start))
         .routes(routes!(shadows::stop))
@@ -147,6 +147,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .merge(console::files())
         .route("/openapi.json", get(async move || Json(published)))
         .route_layer(known_parameters)
+        .route("/v1/admin/confirm-time", axum::routing::post(advance::confirm_time))
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"));
     (router.layer(from_fn_with_state((state.clone(), hosts), front::handle)).with_state(state.clone()), document)

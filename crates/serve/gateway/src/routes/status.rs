@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewater_api as api;
 use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
-use tidewater_frontend::{Answer, Health};
+use tidewater_frontend::{Answer, Dates, Health};
 use tidewater_inquiry::Scorers;
 use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
@@ -66,10 +66,8 @@ pub async fn status(
     status.checkpoints_failing |= cluster.are_checkpoints_failing();
     status.region = numbering.name();
     status.present = reader.agreed_time();
-    status.window_end = reader.present(Duration::ZERO).await.filter(|_| status.window_s.is_some()).map(|present| {
-        let (until, lead_s) = (present.now, present.time_max - present.now);
-        api::WindowEnd { until, is_now: true, lead_s, has_calls: status.stream_time > 0, take_old_calls: true }
-    });
+    let is_known = |dates: &Dates| !(dates.bounds.is_now && reader.is_present_awaited());
+    status.window_end = reader.dates().filter(is_known).map(|dates| dates.widest().into());
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
         status.workers = describe_workers(&layout, &summary);
@@ -215,11 +213,8 @@ fn describe(
         window_end: None,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
-        stream_time_live: summary.stream_time.is_live,
         waiting_calls: summary.stream_time.waiting.map(describe_waiting),
-        position_before_leap: control
-            .position_before_leap()
-            .map(|first| summary.stream_time.named_leap.map_or(first, |leap| first.max(leap - 1))),
+        position_before_leap: control.ways_back().next().map(|way| way.last),
         region: None,
         present: None,
         wrong_clocks: Vec::new(),

@@ -16,8 +16,7 @@ use tidewater_api::{
 use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
-use tidewater_model::leap::CallTimes;
-use tidewater_model::{Batch, BulkChunk, ClusterId, Imported, Inserts, Position, Record, Source, Time};
+use tidewater_model::{Batch, BulkChunk, ClusterId, Imported, Inserts, Position, Record, Source};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::EndCounts;
 use tidewater_protocol::sources::{Intent, Tally};
@@ -36,10 +35,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, Logged, UnloggedChunks, Write, Writes, dating, ensure_timely};
-
-/// How many slices of time a chunk's record counts its rows in. That is over fifty windows, in a few tens of KB.
-const CHUNK_SLICES_MAX: usize = 4096;
+use crate::writes::{CallDates, Dating, Kind, Logged, UnloggedChunks, Write, Writes};
 
 /// Write a batch of updates
 ///
@@ -70,14 +66,11 @@ pub async fn updates(
     body: Upload,
 ) -> Result<impl IntoResponse, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
-    let (parse, clock, bytes) =
-        (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
+    let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
     let (token, is_feed) = (caller.name.clone(), caller.is_feed);
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
-    let now = security.audit().now();
-    let shared = (Arc::clone(&cluster), Arc::clone(&writes));
+    let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, trust_times));
     let prepare = move || {
-        let (cluster, writes) = shared;
         let mut subscribers = Subscribers::new(*numbering);
         let mut batch = parse(&bytes, clock, &mut subscribers)?;
         if !batch.fields.is_empty() {
@@ -86,21 +79,21 @@ pub async fn updates(
         batch.imported = batch.based_on.is_none().then_some(imported);
         let intent = intent_of(&batch, token.as_deref(), is_feed)?;
         let marks = SentMarks::of(&batch, reason.as_deref())?;
-        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), now)));
-        let dating = dating(&cluster, clock, trust_times);
-        let dates = writes.judge_dates(&batch, dating);
-        let write = Write::of_updates(&Record::Batch(batch), intent, dating, sketch_key);
+        batch.note =
+            marks.as_ref().map(|marks| now.map(|now| Box::new(marks.note(token.as_deref(), now)))).transpose()?;
+        let dates = dating.judge_batch(&batch);
+        let write = Write::of_updates(&Record::Batch(batch), intent, sketch_key);
         Ok::<_, Refusal>((write, marks, dates, subscribers.into_doubts()))
     };
-    let (mut write, marks, mut dates, doubts) =
+    let (mut write, marks, dates, doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
-    writes.take_census().await?;
     dates.admit(&cluster, write.intent()).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let mut admitted = writes.admit(&caller, kind, write).await?;
+    dates.commit(&cluster).await?;
     let mut awaited = None;
     if let Some(marks) = marks {
         let after = cluster.reader(START_WAIT).await?.control().read(|state| state.declared().cutoff);
@@ -114,8 +107,10 @@ pub async fn updates(
         marks.logged_at(position);
     }
     writes.note_late(dates.late);
-    let (late, early) = (dates.late, dates.count_early(&cluster, position).await);
-    Ok((anchored::header_of(record), Json(BatchAcknowledgement { late, early, ..acknowledgement(position, tally) })))
+    Ok((
+        anchored::header_of(record),
+        Json(BatchAcknowledgement { late: dates.late, ..acknowledgement(position, tally) }),
+    ))
 }
 
 fn intent_of(batch: &Batch, token: Option<&str>, is_feed: bool) -> Result<Intent, Refusal> {
@@ -157,13 +152,16 @@ pub async fn store_chunk(
     let _permit = writes.begin_chunk_check().await;
     let (clock, object) = (cluster.clock().await?, body.bytes.clone());
     let generation = cluster.writer(START_WAIT).await?.chunk_generation();
-    let (stored, chunk) = offload(move || {
+    let (now, dating) = (cluster.likely_time()?, Dating::now(&cluster, true));
+    let (stored, chunk, dates) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
-        describe(unexamined(&stored, generation), &object, clock, None, None).map(|(chunk, ..)| (stored, chunk))
+        describe(unexamined(&stored, generation), &object, clock, None, dating)
+            .map(|(chunk, .., dates)| (stored, chunk, dates))
     })
     .await??;
+    dates.admit(&cluster, &intent_of_chunk(&caller, &chunk)).await?;
     let store = cluster.store().await?;
-    UnloggedChunks::of(&caller, &cluster, clock.now).await?.add(chunk.digest, clock.now).await?;
+    UnloggedChunks::of(&caller, &cluster, now).await?.add(chunk.digest, now).await?;
     let key = chunk.key(cluster.known_id()?);
     store.put(&key, body.bytes.clone()).await?;
     if store.get(&key).await? != body.bytes {
@@ -201,31 +199,33 @@ pub async fn log_chunk(
     writer.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
-    let (copy, window) = (object.clone(), cluster.window());
-    let (mut chunk, ends, call_records, times) =
-        offload(move || describe(chunk, &object, clock, sketch_key, window)).await??;
+    let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, trust_times));
+    let (mut chunk, ends, call_records, dates) =
+        offload(move || describe(chunk, &object, clock, sketch_key, dating)).await??;
     chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));
-    let dating = dating(&cluster, clock, true);
-    writes.take_census().await?;
-    if let Some((times, dating)) = times.zip(dating).filter(|_| !trust_times) {
-        ensure_timely(&cluster, &chunk, times, dating).await?;
-    }
-    let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
-    let intent = Intent::new(caller.name.as_deref(), seqs);
-    let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, dating, sketch_key);
+    let intent = intent_of_chunk(&caller, &chunk);
+    dates.admit(&cluster, &intent).await?;
+    let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, sketch_key);
     let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
+    dates.commit(&cluster).await?;
     let Logged { record, tally } = admitted.with_piece(last_piece).append_and_tally().await?;
     let settling = async {
         if !in_time(writer.is_chunk_kept(&chunk)).await? {
             return Err(Refusal::unavailable("the chunk was stored too long ago"));
         }
-        UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await
+        UnloggedChunks::of(&caller, &cluster, now).await?.remove(chunk.digest).await
     };
     settling.await.map_err(Refusal::in_doubt)?;
-    Ok(Json(acknowledgement(record.position, tally)))
+    writes.note_late(dates.late);
+    Ok(Json(BatchAcknowledgement { late: dates.late, ..acknowledgement(record.position, tally) }))
+}
+
+fn intent_of_chunk(caller: &Caller, chunk: &BulkChunk) -> Intent {
+    let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
+    Intent::new(caller.name.as_deref(), seqs)
 }
 
 /// Looks for a stored chunk in the generations that are open.
@@ -261,14 +261,14 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
 }
 
 /// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, how many of them
-/// have fields, and with a window their times.
+/// have fields, and how their dates lie to the window.
 fn describe(
     chunk: BulkChunk,
     object: &[u8],
     clock: Clock,
     sketch_key: Option<u64>,
-    window: Option<Time>,
-) -> Result<(BulkChunk, EndCounts, u64, Option<CallTimes>), Refusal> {
+    dating: Dating,
+) -> Result<(BulkChunk, EndCounts, u64, CallDates), Refusal> {
     let rows_max = if BulkChunk::has_fields(object) { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
     let Some(Inserts { edges, fields }) = chunk.unpack_up_to(rows_max, object).map_err(Refusal::malformed)? else {
         let detail = format!("a chunk holds at most {rows_max} inserts; split it");
@@ -278,18 +278,13 @@ fn describe(
         clock.ensure_window()?;
     }
     let mut ends = EndCounts::default();
-    for (row, edge) in (1..).zip(&edges) {
-        ends.add(*edge);
-        clock.check(edge.time).map_err(|fault| fault.in_row(row))?;
-    }
+    edges.iter().for_each(|edge| ends.add(*edge));
     let dates = || edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time);
-    let (latest, mut times) = (dates().max(), window.map(CallTimes::new));
-    times.iter_mut().for_each(|times| dates().for_each(|time| times.add(time)));
-    let slices = times.as_ref().map(|times| times.latest_slices(CHUNK_SLICES_MAX)).unwrap_or_default();
+    let latest = dates().max();
     let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());
     let earliest = dates().min().unwrap_or(0);
     let (rows, sketch) = (edges.len() as u64, sketch.unwrap_or_default());
-    let chunk = BulkChunk { rows, earliest, latest, sketch, slices, ..chunk };
+    let chunk = BulkChunk { rows, earliest, latest, sketch, ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
-    Ok((chunk, ends, fields.iter().count() as u64, times))
+    Ok((chunk, ends, fields.iter().count() as u64, dating.judge((1..).zip(edges.iter().copied()))))
 }

@@ -45,6 +45,10 @@ use crate::wall_clock::unix_time;
 /// How often counts are looked at, to see which are due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// From its start, a gateway's lines wait so long for a date by another clock than its own.
+const CLOCKS_WAIT: Duration = Duration::from_secs(2);
+const CLOCKS_POLL: Duration = Duration::from_millis(5);
+
 /// An append that was given up may still reach the log, so its record is looked for so often, with such pauses.
 const SEARCHES_MAX: u32 = 60;
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
@@ -75,6 +79,7 @@ pub enum Action<'a> {
     Retire { worker: &'a str, retired: bool },
     HandOver { source: &'a Source, token: &'a str },
     SwitchProgram { program: &'a str, on: bool },
+    Advance { until: &'a str, forget_leaps: bool },
     CapMigration { bytes_per_s: Option<u64> },
 }
 
@@ -126,6 +131,7 @@ pub struct AuditLog {
     logged: Queue,
     /// Knows the cluster's time, once the gateway has joined.
     reader: OnceLock<Reader>,
+    opened: Instant,
 }
 
 /// Marks whose lines are in the file. Once this is dropped their outcome follows, however their request has ended.
@@ -163,12 +169,27 @@ impl AuditLog {
         if let Some(notes) = &notes {
             notes.inherit().map_err(|why| FileError::new(path, why))?.into_iter().for_each(|marks| sought.push(marks));
         }
-        Ok(Self { file, counts: Mutex::default(), notes, sought, logged: Queue::default(), reader: OnceLock::new() })
+        Ok(Self {
+            file,
+            counts: Mutex::default(),
+            notes,
+            sought,
+            logged: Queue::default(),
+            reader: OnceLock::new(),
+            opened: Instant::now(),
+        })
     }
 
-    /// The date of all that is accounted for. Only if the cluster's clocks agree on none is this gateway's believed.
+    /// The date of all that is accounted for. Only if no other node's clock can be read is this gateway's believed.
     pub fn now(&self) -> Time {
-        self.reader.get().and_then(Reader::agreed_time).unwrap_or_else(unix_time)
+        self.reader.get().and_then(Reader::likely_time).unwrap_or_else(unix_time)
+    }
+
+    /// A gateway that has just started is given a moment to read the other nodes' clocks.
+    async fn await_clocks(&self) {
+        while self.opened.elapsed() < CLOCKS_WAIT && self.reader.get().and_then(Reader::likely_time).is_none() {
+            tokio::time::sleep(CLOCKS_POLL).await;
+        }
     }
 
     /// Whether the last attempt to write to the file failed, or is overdue.
@@ -259,6 +280,7 @@ impl AuditLog {
         if actions.is_empty() {
             return Ok(());
         }
+        self.await_clocks().await;
         let lines = self.encode_for(caller, actions);
         let withdrawal = self.encode_for(caller, marks.map(|marks| marks.sent.withdrawal()));
         let bytes = lines.len();
@@ -319,6 +341,7 @@ impl AuditLog {
 
     /// Writes counts as they fall due. Those that the file refuses are kept until it takes them.
     pub async fn keep_writing_counts(&self) -> Infallible {
+        self.await_clocks().await;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let due = self.counts.lock().take_due(Instant::now());

@@ -1,159 +1,141 @@
-//! What a gateway logs of the time with each write, and what it does about calls that are far ahead of stream time.
+//! Refusing a write that has a call outside the window's [bounds](tidewater_model::Bounds).
 
 use std::time::Duration;
 
-use axum::http::StatusCode;
-use tidewater_frontend::Reader;
-use tidewater_model::leap::{CallTimes, Strays, StreamCounts, WAITING_CALLS_MAX, late_calls_max, stride};
-use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Time, TimeBasis};
-use tidewater_protocol::results::StreamTime;
+use tidewater_frontend::{Dates, Wanted};
+use tidewater_model::{Batch, Change, Edge, OutOfBounds, Time, date};
+use tidewater_protocol::control::ControlState;
 use tidewater_protocol::sources::Intent;
 use tokio::time::timeout;
 
-use super::LEADER_LIMIT;
-use super::late_calls::{self, LateCalls};
-use crate::cluster::Cluster;
-use crate::http::offload;
-use crate::parse::Clock;
+use crate::cluster::anchored::in_time;
+use crate::cluster::{Cluster, START_WAIT};
 use crate::refusal::Refusal;
 
-/// How long an acknowledgement waits to hear which of its calls wait.
-const VERDICT_WAIT: Duration = Duration::from_millis(250);
-/// How long a large batch waits to hear of stream time, if no superstep has any.
-const FIRST_VERDICT_WAIT: Duration = Duration::from_secs(2);
-
-/// For a write whose times were held against `clock`. `None` without a window, where time ends no call.
-pub fn dating(cluster: &Cluster, clock: Clock, is_checked: bool) -> Option<Dating> {
-    let basis = match clock {
-        Clock { time_max: Time::MAX, .. } => return None,
-        _ if cluster.connected().is_none_or(|reader| reader.is_present_unproven()) => TimeBasis::Unproven,
-        Clock { is_in_doubt: true, .. } => TimeBasis::SurelyReached,
-        _ => TimeBasis::Present,
-    };
-    Some(Dating { time_max: clock.time_max, basis, sender: if is_checked { Sender::Importer } else { Sender::Writer } })
+/// What a write's calls are held against. It is taken before they are read.
+#[derive(Clone, Copy)]
+pub struct Dating {
+    has_window: bool,
+    /// With a window, `None` only until the first superstep after an upgrade or a restore has shown where that ends.
+    dates: Option<Dates>,
+    trust_times: bool,
 }
 
-/// How a batch's dates lie to stream time, by the newest superstep that this gateway has heard of.
-#[derive(Default)]
-pub struct BatchDates {
-    /// How many of its calls have left the window.
-    pub late: u64,
-    /// The times of those that may have to wait.
-    early: Vec<Time>,
-    /// Where the others take stream time. `None` if no call is known to have come before the batch.
-    reached: Option<Time>,
-    objection: Option<Refusal>,
-}
-
-impl BatchDates {
-    pub(super) fn of(cluster: &Cluster, late_calls: &LateCalls, batch: &Batch, dating: Option<Dating>) -> Self {
-        let Some(dating) = dating else { return Self::default() };
-        let StreamTime { time, is_live, reach, waiting, .. } = stream_time(cluster);
-        let (late, mut objection) = late_calls.judge(cluster, batch, dating.sender == Sender::Importer);
-        if !dating.may_wait(is_live) {
-            return Self { late, objection, ..Self::default() };
-        }
-        let rows = (1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
-            Change::Insert(call) if call.src != call.dst => Some((row, call.time)),
-            _ => None,
-        });
-        let times = rows.clone().map(|(_, time)| time);
-        // The leader can keep only so many calls from counting.
-        if let Some(waiting) = waiting.filter(|waiting| waiting.calls >= WAITING_CALLS_MAX / 2)
-            && let Some(window) = cluster.window()
-            && let Some(limit) = time_of_most(times.clone().collect()).map(|time| time.saturating_add(stride(window)))
-            && let Some((row, _)) = rows.filter(|(_, time)| *time > limit.max(reach)).min_by_key(|(_, time)| *time)
-        {
-            let why = format!(
-                "its time is far ahead of the other calls, and {} such calls wait already. Correct its date, or if they \
-                 are right, run `tidewater confirm-time`",
-                waiting.calls
-            );
-            objection.get_or_insert(Refusal::bad_row(row, why));
-        }
-        let is_unused = |reader: &Reader| reader.control().read(|state| state.declared().record_id.is_none());
-        let is_first = time == 0 && (cluster.latest().is_some() || cluster.connected().is_some_and(is_unused));
-        let reached = (!is_first).then(|| times.clone().filter(|&time| time <= reach).fold(time, Time::max));
-        Self { late, early: times.filter(|&time| time > reach).collect(), reached, objection }
-    }
-
-    /// Refuses too long a run of late calls, and stray dates that would add to many waiting calls. A batch whose ids have
-    /// all been seen is never refused, since it may be a retry.
-    pub async fn admit(&mut self, cluster: &Cluster, intent: &Intent) -> Result<(), Refusal> {
-        // A trial call may have come so lately that no superstep has told of it.
-        if self.reached.is_none()
-            && self.early.len() as u64 > late_calls_max(0)
-            && let Some(mut times) = cluster.window().map(CallTimes::new)
-            && let Ok(Ok(counts)) = timeout(FIRST_VERDICT_WAIT, stream_counts(cluster)).await
-        {
-            self.early.iter().for_each(|&time| times.add(time));
-            self.objection =
-                times.voided_by(&counts).map(|late| late_calls::refusal(late, counts.time, counts.counted));
-        }
-        let Some(refusal) = self.objection.take() else { return Ok(()) };
-        let end = cluster.update_log().await?.end_hint().await?;
-        let (_, repeats) = cluster.reader(LEADER_LIMIT).await?.repeats_in(intent.clone(), end, LEADER_LIMIT).await?;
-        if repeats.count == intent.id_count() { Ok(()) } else { Err(refusal) }
-    }
-
-    /// How many calls wait, now that they are logged at `position`. Only the leader knows. Without its answer, it is
-    /// those beyond the first gap of a stride.
-    pub async fn count_early(self, cluster: &Cluster, position: Position) -> u64 {
-        let Self { mut early, reached, .. } = self;
-        early.sort_unstable();
-        let Some(&earliest) = early.first() else { return 0 };
-        let Some((reader, window)) = cluster.connected().zip(cluster.window()) else { return 0 };
-        let step = |now: Time, &time: &Time| if time.saturating_sub(now) <= stride(window) { time } else { now };
-        let reached = match timeout(VERDICT_WAIT, reader.stream_counts(position, LEADER_LIMIT)).await {
-            Ok(Ok(counts)) => counts.time,
-            _ => early.iter().fold(reached.unwrap_or(earliest), step),
-        };
-        early.iter().filter(|&&time| time > reached).count() as u64
-    }
-}
-
-/// Refuses a chunk that `tidewater import` would refuse for its dates. Workers read its rows without the leader, so they
-/// cannot wait.
-pub async fn ensure_timely(
-    cluster: &Cluster,
-    chunk: &BulkChunk,
-    times: CallTimes,
+/// How the calls of one write lie to the window.
+pub struct CallDates {
     dating: Dating,
-) -> Result<(), Refusal> {
-    let StreamTime { is_live, reach, counted, .. } = stream_time(cluster);
-    let may_leap = dating.may_leap(is_live) && chunk.latest > Some(reach);
-    if !may_leap && chunk.rows <= late_calls_max(counted) {
-        return Ok(());
+    has_calls: bool,
+    /// How many have left the window already, and are taken all the same.
+    pub late: u64,
+    /// Those that are out of bounds in the same way as the first that is.
+    refused: Option<Refused>,
+}
+
+#[derive(Clone, Copy)]
+struct Refused {
+    why: OutOfBounds,
+    first_row: usize,
+    first_time: Time,
+    calls: u64,
+    latest: Time,
+}
+
+impl Dating {
+    /// The cluster must have started. If its sender `trust_times`, no call is refused for being old.
+    pub fn now(cluster: &Cluster, trust_times: bool) -> Self {
+        let dates = cluster.connected().and_then(|reader| reader.dates());
+        Self { has_window: cluster.window().is_some(), dates, trust_times }
     }
-    let counts = stream_counts(cluster).await?;
-    let judge = move || {
-        if let Some(rows) = times.voided_by(&counts) {
-            return Err(late_calls::refusal(rows, counts.time, counts.counted));
+
+    pub fn judge_batch(self, batch: &Batch) -> CallDates {
+        self.judge((1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
+            Change::Insert(call) => Some((row, call)),
+            _ => None,
+        }))
+    }
+
+    /// Each call comes with its row.
+    pub fn judge(self, calls: impl Iterator<Item = (usize, Edge)>) -> CallDates {
+        let mut calls = calls.filter(|(_, call)| call.src != call.dst).peekable();
+        let has_calls = self.has_window && calls.peek().is_some();
+        let (mut late, mut refused) = (0, None);
+        if let Some(Dates { mut bounds, .. }) = self.dates {
+            bounds.take_old_calls |= self.trust_times;
+            for (row, call @ Edge { src, time, .. }) in calls {
+                let Err(why) = bounds.judge(call) else {
+                    late += u64::from(!bounds.window.counts(src, time, bounds.stream_time));
+                    continue;
+                };
+                let so_far =
+                    refused.get_or_insert(Refused { why, first_row: row, first_time: time, calls: 0, latest: 0 });
+                if so_far.why == why {
+                    (so_far.calls, so_far.latest) = (so_far.calls + 1, so_far.latest.max(time));
+                }
+            }
         }
-        let Some(Strays { after, rows, ended_calls }) = times.strays(&counts).filter(|_| may_leap) else {
+        CallDates { dating: self, has_calls, late, refused }
+    }
+}
+
+impl CallDates {
+    /// Refuses the write if any call is out of bounds, unless all its ids have been seen: a retry is always safe.
+    pub async fn admit(&self, cluster: &Cluster, intent: &Intent) -> Result<(), Refusal> {
+        if !self.has_calls {
+            return Ok(());
+        }
+        let reader = cluster.reader(START_WAIT).await?;
+        let Some(dates @ Dates { bounds, .. }) = self.dating.dates else {
+            let known = timeout(START_WAIT, reader.control().until(ControlState::window_end)).await.is_ok();
+            let why = "until the first superstep since its upgrade or restore, this cluster cannot tell where its window ends";
+            return Err(if known { moved() } else { Refusal::unavailable(why) });
+        };
+        let Some(refused) = self.refused else { return Ok(()) };
+        if refused.why == OutOfBounds::After && bounds.is_now {
+            // The sender may be right, and must then try again and not give the call up.
+            let is_disputed = refused.first_time <= dates.disputed_max;
+            return Err(if is_disputed { clocks_in_doubt(bounds.time_max()) } else { refused.refusal(dates) });
+        }
+        // An operator may just have moved the window's end through another gateway.
+        reader.with_common_floor(Wanted { wait: Duration::ZERO, ..Wanted::default() }).await?;
+        let settings = |dates: Dates| (dates.until, dates.bounds.take_old_calls);
+        if reader.dates().map(settings) != Some(settings(dates)) {
+            return Err(moved());
+        }
+        let end = cluster.update_log().await?.end_hint().await?;
+        let (_, repeats) = cluster.outcomes().await?.look(end, |sources| sources.repeats_in(intent)).await?;
+        if repeats.count == intent.id_count() { Ok(()) } else { Err(refused.refusal(dates)) }
+    }
+
+    /// To be called last before the write is logged, since a cluster's first calls keep its window from going back.
+    pub async fn commit(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let Some(dates) = self.dating.dates.filter(|dates| self.has_calls && !dates.bounds.has_calls) else {
             return Ok(());
         };
-        let detail = format!(
-            "the rows with a time after {after} ({rows} in all) are far ahead of the other calls, and would take about \
-             {ended_calls} of those out of the window. If their dates are right, pass trust_times=true"
-        );
-        Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
-    };
-    offload(judge).await?
+        if in_time(cluster.reader(START_WAIT).await?.commit_to(dates)).await? { Ok(()) } else { Err(moved()) }
+    }
 }
 
-/// The leader's counts, once it has read all that is logged.
-pub async fn stream_counts(cluster: &Cluster) -> Result<StreamCounts, Refusal> {
-    let end = cluster.update_log().await?.end_hint().await?;
-    Ok(cluster.reader(LEADER_LIMIT).await?.stream_counts(end, LEADER_LIMIT).await?)
+impl Refused {
+    fn refusal(self, Dates { bounds, .. }: Dates) -> Refusal {
+        let subject = match self.calls - 1 {
+            0 => "this call is".into(),
+            others => format!("this call and {others} more are refused, of which the latest is"),
+        };
+        Refusal::bad_row(self.first_row, format!("{subject} {}", bounds.explain(self.why, self.latest)))
+    }
 }
 
-pub(super) fn stream_time(cluster: &Cluster) -> StreamTime {
-    cluster.latest().map(|latest| latest.value.stream_time).unwrap_or_default()
+fn moved() -> Refusal {
+    Refusal::unavailable(
+        "the end of the window has just been set, and nothing of this write was applied; send it again",
+    )
 }
 
-/// The time that nine in ten of these do not pass.
-fn time_of_most(mut times: Vec<Time>) -> Option<Time> {
-    let rank = (times.len() - times.len() / 10).checked_sub(1)?;
-    Some(*times.select_nth_unstable(rank).1)
+fn clocks_in_doubt(time_max: Time) -> Refusal {
+    Refusal::unavailable(format!(
+        "{}, so an insert needs a `time` of at most {time_max} ({}); {}",
+        crate::parse::CLOCKS_IN_DOUBT,
+        date(time_max),
+        crate::parse::CLOCKS_ADVICE
+    ))
 }

@@ -6,13 +6,11 @@
 
 mod admission;
 mod bookings;
-mod census;
 mod dating;
 mod declared;
 mod grants;
 mod handovers;
 pub mod indexes;
-mod late_calls;
 mod log_tail;
 mod logged_gaps;
 mod memory_admission;
@@ -21,7 +19,6 @@ mod unlogged;
 mod unsent_credits;
 mod unsent_nodes;
 
-use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -34,8 +31,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::chunk_copy;
 use tidewater_frontend::Writer;
 use tidewater_model::{
-    Attributed, BATCH_UPDATES_MAX, Batch, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
-    TimeBasis, clock_lead_max,
+    Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Position, Record, Sender, SourceChange, Time, TimeBasis,
 };
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
@@ -46,12 +42,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
-pub use self::dating::{BatchDates, dating, ensure_timely, stream_counts};
+pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
 pub use self::handovers::announce as announce_handover;
-use self::late_calls::LateCalls;
 use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
@@ -67,9 +62,6 @@ use crate::security::Caller;
 use crate::status::metrics::Metrics;
 use crate::status::timeline::Timeline;
 
-/// How often a gateway looks whether calls wait for a [census].
-const CENSUS_POLL: Duration = Duration::from_secs(1);
-
 /// A record that a caller wants logged, with all that the budgets need to know of it.
 pub struct Write {
     record: Bytes,
@@ -84,11 +76,7 @@ pub struct Write {
 
 impl Write {
     pub fn new(record: &Record, intent: Intent) -> Self {
-        Self::dated(record, intent, None)
-    }
-
-    fn dated(record: &Record, intent: Intent, dating: Option<Dating>) -> Self {
-        let encoded = record.encode_dated(intent.token(), dating);
+        let encoded = record.encode_for(intent.token());
         // Ids that count upwards open no gap, so each source's first run is free.
         let gaps = intent.sources().map(|(_, runs)| runs.saturating_sub(1)).sum();
         Self {
@@ -103,8 +91,8 @@ impl Write {
     }
 
     /// A batch or a chunk. With a [key](Writes::sketch_key) its vertices are counted, and not taken to be all new.
-    pub fn of_updates(record: &Record, intent: Intent, dating: Option<Dating>, key: Option<u64>) -> Self {
-        Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::dated(record, intent, dating) }
+    pub fn of_updates(record: &Record, intent: Intent, key: Option<u64>) -> Self {
+        Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::new(record, intent) }
     }
 
     /// The same for a chunk whose rows have these ends, and so many of them fields.
@@ -207,7 +195,6 @@ pub struct Writes {
     grants: SourceGrants,
     declarations: Declarations,
     room: MemoryAdmission,
-    late_calls: LateCalls,
     unsent_credits: UnsentCredits,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
@@ -229,7 +216,6 @@ impl Writes {
             grants: SourceGrants::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
-            late_calls: LateCalls::default(),
             unsent_credits: UnsentCredits::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
@@ -372,29 +358,13 @@ impl Writes {
         self.append_unbudgeted(record.encode()).await
     }
 
-    /// Logs an operator's word that the time is `present`, so that the calls which wait up to then count.
-    pub async fn confirm_time(&self, present: Time) -> Result<Option<Position>, Refusal> {
-        let Some(window) = self.cluster.window() else { return Ok(None) };
-        let time_max = present.saturating_add(clock_lead_max(window));
-        let dating = Dating { time_max, basis: TimeBasis::Present, sender: Sender::Operator };
-        self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(dating))).await.map(Some)
-    }
-
-    /// Logs a [census] if one is due. It is to come before anything whose dates are judged.
-    pub async fn take_census(&self) -> Result<(), Refusal> {
-        let Some(census) = census::due(&self.cluster).await else { return Ok(()) };
-        self.cluster.ensure_running()?;
-        self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(census))).await.map(drop)
-    }
-
-    /// The same for calls that came before a census could be taken.
-    pub async fn keep_taking_census(&self) -> Infallible {
-        loop {
-            tokio::time::sleep(CENSUS_POLL).await;
-            if census::is_awaited(&self.cluster) {
-                drop(self.take_census().await);
-            }
+    /// If an earlier release has left calls waiting, logs an operator's word that those up to `time_max` are to count.
+    pub async fn release_waiting_calls(&self, time_max: Time) -> Result<Option<Position>, Refusal> {
+        if self.cluster.figures().await?.stream_time.waiting.is_none() {
+            return Ok(None);
         }
+        let dating = tidewater_model::Dating { time_max, basis: TimeBasis::SurelyReached, sender: Sender::Operator };
+        self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(dating))).await.map(Some)
     }
 
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {
@@ -444,11 +414,6 @@ impl Writes {
     /// What tokens may store of indexes before their budgets are looked at again.
     pub fn unsent_credits(&self) -> &UnsentCredits {
         &self.unsent_credits
-    }
-
-    /// Holds a batch's dates against stream time.
-    pub fn judge_dates(&self, batch: &Batch, dating: Option<Dating>) -> BatchDates {
-        BatchDates::of(&self.cluster, &self.late_calls, batch, dating)
     }
 
     /// Counts acknowledged calls that had left the window before they came.

@@ -12,9 +12,10 @@ use super::backups_begun::BackupsBegun;
 use super::disputes::DisputedCheckpoints;
 use super::replica::Declaration;
 use super::state::ControlState;
+use super::window_end::WindowEnd;
 use crate::anchor::LogRange;
 
-const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 1 };
+const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 2 };
 
 /// What a backup, and a request for an object, put before the key of a case or a snapshot.
 pub const PAST_PREFIX: &str = "past/";
@@ -38,6 +39,8 @@ pub struct Vouched {
 pub struct Choices {
     pub are_repairs_off: bool,
     pub is_trim_after_given: bool,
+    pub take_old_calls: bool,
+    pub window_end: Option<WindowEnd>,
 }
 
 impl ControlState {
@@ -48,6 +51,8 @@ impl ControlState {
         Choices {
             are_repairs_off: self.supervision().map_or_else(by_epoch, |supervision| !supervision.repairs),
             is_trim_after_given: self.supervision().is_some_and(|supervision| supervision.is_trim_after_given),
+            take_old_calls: self.takes_old_calls(),
+            window_end: self.window_end(),
         }
     }
 }

@@ -1,4 +1,6 @@
 //! Keeps the graph from before a leap of stream time that ended much of it, in case the leap was a mistake.
+//!
+//! Only earlier releases began such a hold. It lasts until an operator ends it.
 
 use std::ops::RangeInclusive;
 
@@ -8,7 +10,7 @@ use tidewater_model::Position;
 use super::replica::Checkpoint;
 use super::state::{ControlRecord, ControlState};
 
-/// The checkpoints from before a leap. They, and the records from them to the leap, are kept until a leader ends the hold.
+/// The checkpoints from before a leap. They, and the records from them to the leap, are kept until the hold ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeapHold {
     /// The cutoff of the leader that last changed it. A replica that lags must not undo that.
@@ -49,15 +51,10 @@ impl LeapHold {
 }
 
 impl ControlState {
-    /// The last position before a leap that ended much of the graph, while a backup can still be made up to there.
-    pub fn position_before_leap(&self) -> Option<Position> {
-        self.leap_hold.log_after.and(self.leap_hold.leap).map(|leap| leap - 1)
-    }
-
-    /// The records that lead from the last checkpoint before that leap to the graph just before it.
+    /// The records that lead from the last checkpoint before the first leap to the graph just before it.
     pub fn records_before_leap(&self) -> Option<RangeInclusive<Position>> {
         let saved = self.leap_hold.checkpoints.first().map_or(0, |newest| newest.cutoff);
-        Some(saved.max(self.restored_cutoff()) + 1..=self.position_before_leap()?)
+        Some(saved.max(self.restored_cutoff()) + 1..=self.leap_hold.way_back()?.last)
     }
 
     /// What must be kept of the update log for each leap that is held, the later one first.
@@ -65,19 +62,12 @@ impl ControlState {
         [&self.later_leap_hold, &self.leap_hold].into_iter().filter_map(LeapHold::way_back)
     }
 
-    /// What a leader must log, if as of its `cutoff` the graphs from before the `first` leap and the `named` one are to be kept.
-    pub fn due_leap_holds(
-        &self,
-        cutoff: Position,
-        first: Option<Position>,
-        named: Option<Position>,
-    ) -> Vec<ControlRecord> {
-        let later = named.filter(|&named| first.is_some_and(|first| first < named));
-        let records = [
-            self.leap_hold.is_due(cutoff, first).then_some(ControlRecord::LeapHold { cutoff, leap: first }),
-            self.later_leap_hold.is_due(cutoff, later).then_some(ControlRecord::LaterLeapHold { cutoff, leap: later }),
-        ];
-        records.into_iter().flatten().collect()
+    /// The records that end the holds.
+    pub fn ending_leap_holds(&self) -> Vec<ControlRecord> {
+        let (cutoff, leap) = (Position::MAX, None);
+        let first = self.leap_hold.leap.map(|_| ControlRecord::LeapHold { cutoff, leap });
+        let later = self.later_leap_hold.leap.map(|_| ControlRecord::LaterLeapHold { cutoff, leap });
+        later.into_iter().chain(first).collect()
     }
 
     /// Those of the later leap come first.
@@ -115,29 +105,25 @@ mod tests {
         let records = [claim, saved(1), saved(2), hold(21, Some(15)), hold(12, None)];
         let mut state = ControlState::default();
         records.into_iter().chain((3..9).map(saved)).zip(1..).for_each(|(record, at)| state.apply(at, record));
-        assert_eq!(state.position_before_leap(), Some(14));
         assert!(state.ways_back().eq([WayBack { starts: vec![10], last: 14 }]));
         assert!(state.held_checkpoints().map(|checkpoint| checkpoint.cutoff).eq([10]));
 
         state.apply(98, hold(90, None));
         state.apply(99, hold(21, Some(15)));
-        assert_eq!((state.position_before_leap(), state.ways_back().count()), (None, 0));
+        assert_eq!(state.ways_back().count(), 0);
     }
 
     #[test]
-    fn a_later_leap_has_its_own_checkpoints_and_ends_with_the_first() {
+    fn a_later_leap_has_its_own_checkpoints_and_both_last_until_an_operator_ends_them() {
+        let saved = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
+        let mut records = Vec::from_iter((1..14).map(saved));
+        records.insert(7, ControlRecord::LaterLeapHold { cutoff: 80, leap: Some(75) });
+        records.insert(1, ControlRecord::LeapHold { cutoff: 20, leap: Some(15) });
+        records.insert(0, ControlRecord::Claim(Arc::new(Epoch::on_machines(["m"]))));
         let mut state = ControlState::default();
-        state.apply(1, ControlRecord::Claim(Arc::new(Epoch::on_machines(["m"]))));
-        let mut step = |base: u64, first, named| {
-            let saved = ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
-            for record in state.due_leap_holds(10 * base, first, named).into_iter().chain([saved]) {
-                state.apply(state.position() + 1, record);
-            }
-            Vec::from_iter(state.ways_back().map(|way| (way.starts, way.last)))
-        };
-        step(1, None, None);
-        (2..8).for_each(|base| assert_eq!(step(base, Some(15), Some(15)), [(vec![10], 14)]));
-        (8..14).for_each(|base| assert_eq!(step(base, Some(15), Some(75)), [(vec![50, 60, 70], 74), (vec![10], 14)]));
-        assert_eq!(step(14, None, None), []);
+        records.into_iter().zip(1..).for_each(|(record, at)| state.apply(at, record));
+        assert!(state.ways_back().map(|way| (way.starts, way.last)).eq([(vec![50, 60, 70], 74), (vec![10], 14)]));
+        state.ending_leap_holds().into_iter().zip(90..).for_each(|(record, at)| state.apply(at, record));
+        assert_eq!((state.ways_back().count(), state.held_checkpoints().count()), (0, 0));
     }
 }

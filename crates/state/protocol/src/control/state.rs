@@ -95,7 +95,8 @@ pub enum ControlRecord {
     Hold(u64),
     /// Ends a hold, and says if a backup came of it.
     EndHold { id: u64, backup: Option<FinishedBackup> },
-    /// As of a leader's cutoff, the graph from before the record at `leap` is to be kept, or none is.
+    /// As of a leader's cutoff, the graph from before the record at `leap` is to be kept, or none is. Only earlier releases
+    /// asked for one.
     LeapHold { cutoff: Position, leap: Option<Position> },
     /// The name by which the cluster's nodes know each other. The first wins.
     Name(String),
@@ -649,9 +650,9 @@ mod tests {
     fn the_programs_that_run_bound_a_calls_time_whatever_the_settings_name() {
         let settings =
             |program: &str| Settings { window: Some(604_800), programs: vec![program.into()], ..Settings::default() };
-        let strict = format!("recent:{}=300", ProgramSpec::CLOCK_LEAD);
+        let strict = format!("recent:{}=30", ProgramSpec::CLOCK_LEAD);
         for (running, named, lead) in
-            [(&*strict, "fraud", 300), ("fraud", &strict, tidewater_model::clock_lead_max(604_800))]
+            [(&*strict, "fraud", 30), ("fraud", &strict, tidewater_model::clock_lead_max(604_800))]
         {
             let mut state = fold([ControlRecord::Claim(Arc::new(Epoch {
                 settings: settings(running),

@@ -45,20 +45,10 @@ pub struct StreamTime {
     pub time: Time,
     /// Whether it was last moved by a [`Record::Advance`](tidewater_model::Record::Advance), and not by an insert.
     pub is_advanced: bool,
-    /// Whether it has ever been at the present, so that punctual calls move it by any amount.
+    /// Whether an earlier release has seen it at the present.
     pub is_live: bool,
-    /// The latest time at which a writer's lone call is sure to count at once.
-    pub reach: Time,
-    /// On how many calls it rests.
-    pub counted: u64,
-    /// Whether a gateway is to log a [census](tidewater_model::Sender::Census).
-    pub needs_census: bool,
-    /// The calls that are too far ahead of it to count yet.
+    /// The calls that an earlier release has left waiting, since they are far ahead of it.
     pub waiting: Option<Waiting>,
-    /// The record at which it leapt and ended much of the graph, while the graph from before is to be kept.
-    pub kept_leap: Option<tidewater_model::Position>,
-    /// That record, or that of a later leap which has cost more.
-    pub named_leap: Option<tidewater_model::Position>,
 }
 
 /// Calls that are acknowledged, and wait for stream time.

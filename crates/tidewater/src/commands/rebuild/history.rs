@@ -118,8 +118,8 @@ impl History {
         self.state.served().trial.as_ref().is_some_and(|trial| !trial.is_automatic)
     }
 
-    pub fn position_before_leap(&self) -> Option<Position> {
-        self.state.position_before_leap().filter(|&position| position < self.held.log_end)
+    pub fn positions_before_leaps(&self) -> Vec<Position> {
+        self.state.ways_back().map(|way| way.last).filter(|&position| position < self.held.log_end).collect()
     }
 
     fn cluster(&self) -> ClusterId {

@@ -17,6 +17,7 @@ use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest};
 use tidewater_backup::{self as backup, restore};
 use tidewater_cluster::control::Control;
 use tidewater_host::Host;
+use tidewater_model::Position;
 use tidewater_model::hash::Digest;
 use tidewater_protocol::control::Held;
 use tidewater_settings::{self as settings, Settings, Written, required};
@@ -100,7 +101,9 @@ pub async fn back_up(
         }
         let backup = archive.read().await?;
         approve(&backup).await?;
-        keep_graph_before_leap(&history, store).await?;
+        for before in history.positions_before_leaps() {
+            keep_graph_before_leap(&history, store, before).await?;
+        }
         if seal(&history, old).await? {
             if history.has_operators_trial() {
                 println!("The shadow's trial ends with the old logs. Begin it again with `tidewater shadow start`.");
@@ -121,11 +124,10 @@ async fn write(history: &History, archive: &Archive, plan: Plan<'_>) -> Result<(
     backup::write(history, archive, &archive.occupant().await?, plan, async |_| Ok(())).await.map(drop)
 }
 
-/// The new logs begin after any leap of stream time. So the way back from one is kept as a backup of its own.
+/// The new logs begin after any leap of stream time that an earlier release made. So the way back from each is kept as a backup of its own.
 ///
 /// Witnesses on new disks may lack the last records before the leap. That must not keep the logs from being rebuilt.
-async fn keep_graph_before_leap(history: &History, store: &StoreSpec) -> Result<()> {
-    let Some(before) = history.position_before_leap() else { return Ok(()) };
+async fn keep_graph_before_leap(history: &History, store: &StoreSpec, before: Position) -> Result<()> {
     let held = history.plan()?.held;
     let place = place_in(store, &format!("before-leaps/{}-{before}", held.cluster))?;
     let saved = held.checkpoints.iter().map(|checkpoint| checkpoint.cutoff).find(|&cutoff| cutoff < before);

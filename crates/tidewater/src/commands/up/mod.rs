@@ -191,7 +191,8 @@ async fn operate(
     rebuilds.finish(folder, &control).await?;
     remembered::fill_in(&mut settings, folder, &control)?;
     let settings = restored::over_restored(settings, folder, catalog, &control)?;
-    settings.engine_with_ids()?;
+    settings.engine_with_ids()?.ensure_window_to_end()?;
+    remembered::explain_until(&settings, &control);
     settings.announce_trimming();
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";

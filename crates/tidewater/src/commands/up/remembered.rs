@@ -29,3 +29,16 @@ pub fn fill_in(settings: &mut Settings, folder: &Folder, control: &Control) -> R
     }
     Ok(())
 }
+
+/// A service may be started with the same `--until` for ever, so one that is out of date is no error.
+pub fn explain_until(settings: &Settings, control: &Control) {
+    if let Some((given, logged)) = settings.engine.until.as_ref().zip(control.read(|state| state.window_end()))
+        && given.0 != logged.until
+    {
+        tracing::warn!(
+            "--until is only for a new cluster, and this one's window ends at `{}`. To move that, run `tidewater advance {}`",
+            logged.until,
+            given.0
+        );
+    }
+}

@@ -1,4 +1,5 @@
-//! Calls that are far ahead of stream time, while workers crash. The oracle holds every export against the rule.
+//! A log as earlier releases wrote it, with calls that are far ahead of stream time, while workers crash. The oracle holds
+//! every export against their rule.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use fastrand::Rng;
 use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Record, Sender, Source, Time, TimeBasis};
 
 use super::time::{export, window};
-use crate::checks::{Verdict, require};
+use crate::checks::Verdict;
 use crate::cluster::GATEWAYS;
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
@@ -45,11 +46,6 @@ pub(crate) async fn wrong_dates(load: &Load) -> Verdict {
         let stream_time = reader.latest().expect("it has just answered").value.stream_time;
         time = time.max(stream_time.time);
         world.observer.count("supersteps with waiting calls", u64::from(stream_time.waiting.is_some()));
-        if let Some(leap) = stream_time.kept_leap.filter(|&leap| leap < position) {
-            let kept = cluster.control().position_before_leap();
-            require!("leaps", kept == Some(leap - 1), "the graph before position {leap} is not kept, but {kept:?}");
-            world.observer.count("supersteps after a leap", 1_u64);
-        }
         if rng.u8(..10) == 0 {
             let crash = Fault::Crash(vec![any(&cluster.workers(), &mut rng)], Disk::Lost);
             crash.during(cluster, world.sleep(Duration::from_secs(3))).await;

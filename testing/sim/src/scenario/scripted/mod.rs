@@ -27,6 +27,7 @@ pub(super) mod storage;
 pub(super) mod terms;
 pub(super) mod time;
 pub(super) mod turns;
+pub(super) mod window_end;
 pub(super) mod witnesses;
 
 use std::time::Duration;

@@ -178,9 +178,9 @@ pub(super) fn window(cluster: &Cluster) -> Time {
     cluster.setup.lock().settings.window.expect("this scenario has a window")
 }
 
-/// How early a call may be, as the manual says: a tenth of the window. These windows are far below ten hours.
+/// How early a call may be, as the manual says: a hundredth of the window. These windows are far below eight hours.
 fn lead_max(window: Time) -> Time {
-    window.div_ceil(10)
+    window.div_ceil(100)
 }
 
 fn source() -> Source {

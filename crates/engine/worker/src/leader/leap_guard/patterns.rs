@@ -1,7 +1,6 @@
-//! Seeded patterns of wrong dates and of honest streams, as a writer's batches and as a file's rows.
+//! Seeded patterns of wrong dates and of honest streams, as earlier releases logged them.
 
 use fastrand::Rng;
-use tidewater_model::leap::{CallTimes, StreamCounts};
 use tidewater_model::{Attributed, Batch, Dating, Inserts, Record, Sender, Source, Time};
 use tidewater_testkit::dates::{WEEK, with_wrong_dates};
 
@@ -23,13 +22,6 @@ fn replay(times: &[Time], rng: &mut Rng) -> Log {
     log
 }
 
-/// The latest time that an import of these rows would take.
-fn latest_imported(rows: &[Time], cluster: &StreamCounts) -> Time {
-    let mut times = CallTimes::new(WEEK);
-    rows.iter().for_each(|&time| times.add(time));
-    times.strays(cluster).map_or(*rows.iter().max().unwrap(), |strays| strays.after)
-}
-
 #[test]
 fn a_few_wrong_dates_leave_most_of_the_window_however_they_are_spread() {
     for seed in 0..100 {
@@ -39,9 +31,6 @@ fn a_few_wrong_dates_leave_most_of_the_window_however_they_are_spread() {
         let log = replay(&times, &mut rng);
         let (time, applied, _) = log.state();
         assert!(time <= limit && applied >= right.len() as u64, "seed {seed}: {:?} against {limit}", log.state());
-        for cluster in [StreamCounts::default(), log.sequencer.stream_counts(Some(WEEK))] {
-            assert!(latest_imported(&times, &cluster) <= limit, "seed {seed}");
-        }
     }
 }
 
@@ -66,7 +55,7 @@ fn the_reference_agrees_on_a_log_that_an_earlier_build_began() {
 }
 
 #[test]
-fn no_call_of_an_honest_stream_is_left_waiting_or_is_rejected() {
+fn no_call_of_an_honest_stream_is_left_waiting() {
     let dense = |days| evenly(days, WEEKLY_CALLS / 7);
     for seed in 0..10 {
         let mut rng = Rng::with_seed(seed);
@@ -94,7 +83,6 @@ fn no_call_of_an_honest_stream_is_left_waiting_or_is_rejected() {
         for (name, times) in streams {
             let latest = *times.iter().max().unwrap();
             assert_eq!(replay(&times, &mut rng).state(), (latest, times.len() as u64, 0), "{name}, seed {seed}");
-            assert_eq!(latest_imported(&times, &StreamCounts::default()), latest, "{name}, seed {seed}");
         }
     }
 }
@@ -104,32 +92,4 @@ fn short_runs_of_wrong_dates_do_not_add_up_over_a_long_history() {
     let times = evenly(0..200, 150).zip(0..).map(|(time, row)| if row % 500 < 495 { time } else { START + 400 * DAY });
     let times = Vec::from_iter(times);
     assert!(replay(&times, &mut Rng::with_seed(0)).state().0 < START + 200 * DAY);
-    assert!(latest_imported(&times, &StreamCounts::default()) < START + 201 * DAY);
-}
-
-#[test]
-fn a_second_leap_is_named_if_the_stream_before_it_outweighs_the_first_graph_which_is_kept_too() {
-    for (first_calls, named) in [(50, 3), (5_000, 2)] {
-        let mut log = Log::default();
-        log.send(Some(WRITER), calls(0..first_calls, START));
-        log.send(Some(WRITER), evenly(20..40, 100).flat_map(|time| calls(0..1, time)));
-        log.send(Some(WRITER), calls(0..100, START + 100 * DAY));
-        assert_eq!((log.kept_leap(), log.sequencer.describe_time(Some(WEEK)).named_leap), (Some(2), Some(named)));
-    }
-}
-
-#[test]
-fn a_thin_stream_that_has_run_ahead_is_believed_against_any_number_of_late_calls() {
-    let counted = |days| {
-        replay(&Vec::from_iter(evenly(days, 5)), &mut Rng::with_seed(0)).sequencer.stream_counts(Some(WEEK)).counted
-    };
-    assert_eq!([counted(0..1), counted(0..7)], [5, u64::MAX]);
-}
-
-#[test]
-fn a_leap_in_small_steps_keeps_the_graph_and_a_steady_replay_keeps_none() {
-    let mut rng = Rng::with_seed(0);
-    let week = || evenly(0..7, WEEKLY_CALLS / 7);
-    assert!(replay(&Vec::from_iter(week().chain(evenly(7..14, 30))), &mut rng).kept_leap().is_some());
-    assert_eq!(replay(&Vec::from_iter(week().chain(evenly(7..40, 480))), &mut rng).kept_leap(), None);
 }

@@ -2,7 +2,7 @@
 //! another graph.
 
 use tidewater_model::Time;
-use tidewater_model::leap::{KEPT_CALLS_MIN, Leap, WAITING_CALLS_MAX, stride};
+use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
 
 use super::Judge;
 
@@ -17,21 +17,12 @@ impl Judge<'_> {
         time - self.now <= stride && (self.ended(self.now, time) == 0 || is_led_up_to())
     }
 
-    /// Whether the earliest waiting call may count. If that ends most of the graph, the leap is noted.
-    pub(super) fn was_released(&mut self, time: Time, time_max: Time) -> bool {
-        if self.was_near(time) {
-            return true;
-        }
-        let (ended, waiting) = (self.ended(self.now, time), &self.guard.waiting);
-        if waiting.len() < WAITING_CALLS_MAX && ended > 10 * waiting.count_until(time_max) {
-            return false;
-        }
-        if let Some(kept) = &mut self.guard.kept_leap {
-            kept.time = time;
-        } else if ended > KEPT_CALLS_MIN.max(self.guard.recent.sum(self.oldest_slice(self.now)..) / 2) {
-            self.guard.kept_leap = Some(Leap { position: self.position, time });
-        }
-        true
+    /// Whether the earliest waiting call may count.
+    pub(super) fn was_released(&self, time: Time, time_max: Time) -> bool {
+        let waiting = &self.guard.waiting;
+        self.was_near(time)
+            || waiting.len() >= WAITING_CALLS_MAX
+            || self.ended(self.now, time) <= 10 * waiting.count_until(time_max)
     }
 
     fn ended(&self, from: Time, to: Time) -> u64 {

@@ -1,4 +1,4 @@
-//! The rule, through the sequencer, for a window of a week.
+//! Earlier releases' rule, through the sequencer, for a window of a week.
 
 use std::ops::Range;
 
@@ -52,12 +52,8 @@ impl Log {
 
     /// Stream time, and how many calls have been applied and are waiting.
     pub(super) fn state(&self) -> (Time, u64, u64) {
-        let time = self.sequencer.describe_time(Some(WEEK));
+        let time = self.sequencer.describe_time();
         (time.time, self.applied, time.waiting.map_or(0, |waiting| waiting.calls))
-    }
-
-    pub(super) fn kept_leap(&self) -> Option<Position> {
-        self.sequencer.describe_time(Some(WEEK)).kept_leap
     }
 }
 
@@ -66,20 +62,12 @@ pub(super) fn calls(callers: Range<u64>, time: Time) -> impl Iterator<Item = Cha
 }
 
 #[test]
-fn early_calls_wait_until_there_is_one_for_every_ten_that_would_end_and_the_graph_before_is_kept_for_a_window() {
+fn early_calls_wait_until_there_is_one_for_every_ten_that_would_end() {
     let mut log = Log::replaying();
     log.send(Some(WRITER), calls(0..99, PRESENT - 8 * DAY));
-    assert_eq!((log.state(), log.kept_leap()), ((LAST_MONTH, 1000, 99), None));
+    assert_eq!(log.state(), (LAST_MONTH, 1000, 99));
     log.send(Some(WRITER), calls(0..1, PRESENT - 8 * DAY));
-    assert_eq!((log.state(), log.kept_leap()), ((PRESENT - 8 * DAY, 1100, 0), Some(3)));
-    for half_days in 1..=14 {
-        assert_eq!(log.kept_leap(), Some(3));
-        log.send(Some(WRITER), calls(0..1, PRESENT - 8 * DAY + half_days * DAY / 2));
-    }
-    for (elapsed, kept) in [(0, Some(3)), (WEEK - 1, Some(3)), (WEEK, None)] {
-        log.send(Some(Dating { time_max: WRITER.time_max + elapsed, ..WRITER }), [Change::Flag(1)]);
-        assert_eq!(log.kept_leap(), kept);
-    }
+    assert_eq!(log.state(), (PRESENT - 8 * DAY, 1100, 0));
 }
 
 #[test]
@@ -158,13 +146,15 @@ fn nothing_releases_a_call_that_was_dated_by_clocks_which_have_been_set_back_sin
 }
 
 #[test]
-fn an_operator_ends_the_hold_only_by_confirming_a_time_that_bears_the_leap_out() {
+fn a_call_that_was_left_waiting_stays_through_todays_writes_until_they_or_the_windows_end_reach_it() {
     let mut log = Log::replaying();
-    log.send(Some(WRITER), calls(0..100, PRESENT));
-    log.log(Some(Dating { time_max: LAST_MONTH, ..OPERATOR }), Record::Advance(0));
-    assert_eq!(log.kept_leap(), Some(2));
-    log.log(Some(OPERATOR), Record::Advance(0));
-    assert_eq!(log.kept_leap(), None);
+    log.send(Some(WRITER), [20, 21, 22].into_iter().flat_map(|days| calls(0..1, LAST_MONTH + days * DAY)));
+    log.send(None, calls(0..500, LAST_MONTH + 19 * DAY));
+    assert_eq!(log.state(), (LAST_MONTH + 19 * DAY, 1500, 3));
+    log.send(None, calls(0..1, LAST_MONTH + 20 * DAY));
+    assert_eq!(log.state(), (LAST_MONTH + 20 * DAY, 1502, 2));
+    log.log(Some(Dating { time_max: LAST_MONTH + 21 * DAY, ..OPERATOR }), Record::Advance(0));
+    assert_eq!(log.state(), (LAST_MONTH + 21 * DAY, 1503, 1));
 }
 
 /// A sequencer as builds stored it before its sources had an appendix.
@@ -218,7 +208,6 @@ fn undated_calls_hold_back_a_wrong_date_and_no_punctual_call_whichever_builds_ha
         log.send(Some(WRITER), steady(upgrade..upgrade + 2000));
         log.log(census, Record::Advance(0));
         assert_eq!(log.state().2, 0, "punctual calls wait after {scene}");
-        assert!(is_census_late || log.kept_leap().is_none(), "a leap is noted after {scene}");
     }
 }
 
@@ -244,21 +233,11 @@ fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes(
     assert_eq!(released_layout.split_off(released_layout.len() - 4), [0, 1, 0, 0]);
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(released, scattered(start).chain(scattered(start)));
-    assert_eq!((log.state(), log.kept_leap()), ((start + 11 * DAY, 7200, 0), None));
+    assert_eq!(log.state(), (start + 11 * DAY, 7200, 0));
 
     log.send(Some(WRITER), week(start + 11 * DAY));
     log.send(Some(WRITER), scattered(start + 13 * DAY).chain(scattered(start + 13 * DAY)));
     assert_eq!(log.state(), (start + 11 * DAY, 14_200, 200));
-}
-
-#[test]
-fn a_leap_that_an_operator_brings_about_is_kept_until_the_next_confirmation() {
-    let mut log = Log::replaying();
-    log.send(Some(WRITER), calls(0..1, PRESENT - DAY));
-    for kept in [Some(3), None] {
-        log.log(Some(OPERATOR), Record::Advance(0));
-        assert_eq!((log.state().2, log.kept_leap()), (0, kept));
-    }
 }
 
 #[test]
@@ -277,15 +256,4 @@ fn wrong_dates_that_each_follow_the_last_by_a_stride_leave_most_of_the_graph() {
         whole_week.send(Some(WRITER), [call]);
     }
     assert_eq!(whole_week.state(), (LAST_MONTH + 2 * stride(WEEK), 16_802, 9));
-}
-
-#[test]
-fn the_reach_is_the_last_time_at_which_a_lone_call_counts() {
-    for lead in [0, 1] {
-        let mut log = Log::replaying();
-        log.send(Some(WRITER), calls(0..1, LAST_MONTH + WEEK - DAY / 2));
-        let reach = log.sequencer.describe_time(Some(WEEK)).reach;
-        log.send(Some(WRITER), calls(0..1, reach + lead));
-        assert_eq!(log.state().2, u64::from(lead));
-    }
 }
