@@ -69,6 +69,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [shared-memory-frames](shared-memory-frames.md) | Rings within a machine, one wake-up for each hop, and why threads lost |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots |
+| [sql-doubts](sql-doubts.md) | SQL on rounded times, dropped calls and caps: bounds, probes, and exact fractions |
 | [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
 | [frozen-gateways](frozen-gateways.md) | When a client repeats a request elsewhere |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |

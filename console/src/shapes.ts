@@ -111,6 +111,10 @@ export type Cell = string | boolean | null;
 export interface Rows extends Stamp {
   columns: string[];
   rows: Cell[][];
+  /** False if a cap may have left something out. */
+  complete?: boolean;
+  /** Given if it shows rounded times. */
+  time_resolution_s?: number;
 }
 
 export interface HistoryEntry {

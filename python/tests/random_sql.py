@@ -7,19 +7,19 @@ import random
 import re
 from dataclasses import dataclass
 
-# DuckDB's own division and average give fractions.
+# DuckDB's own division gives fractions.
 MACROS = """
     CREATE MACRO quotient(x, y) AS x::HUGEINT // nullif(y, 0);
     CREATE MACRO remainder(x, y) AS x::HUGEINT % nullif(y, 0);
-    CREATE MACRO whole_avg(x) AS quotient(sum(x), count(x));
 """
 # Each table's columns of ids, and its smaller numbers.
 TABLES = {
     "subscribers": (["id", "community"], ["score", "fraud_risk", "depth"]),
-    "edges": (["src", "dst"], ["weight", "time"]),
+    "edges": (["src", "dst"], ["weight", "time_min"]),
     "calls": (["src", "dst"], ["duration", "time"]),
     "links": (["subscriber"], ["value"]),
 }
+AWKWARD_TEXT = """'a, "b"'"""
 KINDS = {"calls": ["voice", "sms"], "links": ["imei", "cell"]}
 
 
@@ -38,7 +38,7 @@ class Generator:
 
     def query(self) -> Query:
         draw = self._draw
-        where = f" WHERE {self._condition(3)}" if draw.random() < 0.85 else ""
+        where = f" WHERE {self._filter(3)}" if draw.random() < 0.85 or self._table == "calls" else ""
         grouping, hidden = "", [self._number(1)]
         is_grouped = draw.random() < 0.55
         if is_grouped:
@@ -46,7 +46,7 @@ class Generator:
             columns, hidden = [*keys, *(self._aggregate() for _ in range(draw.randint(1, 3)))], [self._aggregate()]
             named = [draw.choice([key, f"c{place}", str(place)]) for place, key in enumerate(keys, 1)]
             grouping = f" GROUP BY {', '.join(named)}" if keys else ""
-            grouping += f" HAVING {self._aggregate()} > {draw.randrange(4)}" if draw.random() < 0.3 else ""
+            grouping += f" HAVING {self._aggregate()} > {draw.choice([0, 1, 1.5, 3])}" if draw.random() < 0.3 else ""
         else:
             columns = [draw.choice([self._key(), self._number(2)]) for _ in range(draw.randint(1, 3))]
         distinct = "DISTINCT " if draw.random() < 0.2 else ""
@@ -55,25 +55,32 @@ class Generator:
         order = [draw.choice(sortable) + draw.choice(["", " ASC", " DESC"]) for _ in range(draw.randrange(3))]
         ordering = f" ORDER BY {', '.join(order)}«¦, " if order else "«¦ ORDER BY "
         limit = f" LIMIT {draw.choice([0, 1, 7, 100, 900])}" if draw.random() < 0.6 else ""
+        limit += f" OFFSET {draw.choice([1, 30])}" if draw.random() < 0.15 else ""
         selected = ", ".join(f"{column} AS {name}" for column, name in zip(columns, names, strict=True))
         text = f"SELECT {distinct}{selected} FROM {self._table}{where}{grouping}{ordering}{', '.join(names)}»{limit}"
         sql, for_duckdb = (re.sub("«(.*?)¦(.*?)»", form, text) for form in (r"\1", r"\2"))
         return Query(sql, for_duckdb, can_stream=not (is_grouped or distinct or order or limit))
 
     def _subquery(self, depth: int) -> str:
-        limit = self._draw.choice(["", " ORDER BY 1 DESC LIMIT 40"])
-        return f"SELECT {self._draw.choice(self._id_columns)} FROM {self._table} WHERE {self._condition(depth)}{limit}"
+        limit = self._draw.choice(["", " ORDER BY 1 DESC LIMIT 40", " ORDER BY 1 OFFSET 40"])
+        return f"SELECT {self._draw.choice(self._id_columns)} FROM {self._table} WHERE {self._filter(depth)}{limit}"
+
+    def _filter(self, depth: int) -> str:
+        """It keeps to the calls that the table has."""
+        held = " AND time + duration + 3600 > stream_time()" if self._table == "calls" else ""
+        return f"({self._condition(depth)}){held}"
 
     def _key(self) -> str:
         draw = self._draw
         id, number = draw.choice(self._id_columns), draw.choice(self._number_columns)
         kind = ["kind"] if self._table in KINDS else []
-        return draw.choice([id, id, number, f"{id} % {draw.randint(2, 50)}", f"{number} > 1", *kind])
+        named = f"CASE {number} % 3 WHEN 0 THEN 'none' WHEN 1 THEN {draw.choice([*kind, AWKWARD_TEXT])} END"
+        return draw.choice([id, id, named, number, f"{id} % {draw.randint(2, 50)}", f"{number} > 1", *kind])
 
     def _aggregate(self) -> str:
         value = self._number(1)
         plain = [f"{function}({value})" for function in ("sum", "min", "max", "count")]
-        return self._draw.choice([*plain, "count(*)", f"count(DISTINCT {self._key()})", f"«avg¦whole_avg»({value})"])
+        return self._draw.choice([*plain, "count(*)", f"count(DISTINCT {self._key()})", f"avg({value} % 1000)"])
 
     def _number(self, depth: int) -> str:
         """Products stay within 128 bits, where DuckDB would fail and Tidewater saturate."""
@@ -82,7 +89,18 @@ class Generator:
             return draw.choice([*self._id_columns, *self._number_columns, f"({draw.randint(-3, 90)})«¦::HUGEINT»"])
         left, right = self._number(depth - 1), self._number(depth - 1)
         sums = [f"({left} + {right})", f"({left} - {right} * {draw.randint(-9, 999)})", f"(- {left})"]
-        return draw.choice([*sums, f"«¦quotient»({left} «/¦,» {right})", f"«¦remainder»({left} «%¦,» {right})"])
+        choices = [f"CASE WHEN {self._condition(0)} THEN {left} {draw.choice(['', f'ELSE {right}'])} END"] * (
+            draw.random() < 0.3
+        )
+        return draw.choice(
+            [
+                *sums,
+                *choices,
+                f"coalesce({left}, {right})",
+                f"«¦quotient»({left} «/¦,» {right})",
+                f"«¦remainder»({left} «%¦,» {right})",
+            ]
+        )
 
     def _condition(self, depth: int) -> str:
         draw = self._draw
@@ -99,6 +117,9 @@ class Generator:
                 return f"{id} = {some_ids[0]}"
             case 3:
                 return f"{id} {negation}IN ({', '.join(map(str, some_ids))})"
+            case 4 if draw.random() < 0.5:
+                pattern = "".join(draw.choices("%%%_1347", k=draw.randint(1, 4)))
+                return f"{id}«¦::VARCHAR» {negation}LIKE '{pattern}'"
             case 4:
                 return f"starts_with({id}«¦::VARCHAR», '{str(draw.choice(self._ids))[: draw.randint(1, 10)]}')"
             case 5 if self._table == "subscribers":
@@ -108,7 +129,11 @@ class Generator:
             case 5 if self._table in KINDS:
                 kind = f"'{draw.choice(KINDS[self._table])}'"
                 answered = ["answered"] if self._table == "calls" else []
-                return negation + draw.choice([f"kind = {kind}", f"{kind} < kind", f"kind IN ({kind})", *answered])
+                return negation + draw.choice(
+                    [f"kind = {kind}", f"{kind} < kind", f"kind IN ({kind})", "kind LIKE '%e%'", *answered]
+                )
+            case 5 if draw.random() < 0.5:
+                return f"weight * 0.1 + {draw.choice([0.2, 1])} {draw.choice(['=', '<', '>='])} 0.3"
             case 5:
                 return f"{draw.choice(self._number_columns)} % 7 < 3"
             case 6:

@@ -39,6 +39,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
         [NOW - 1, NOW],
         [FIRST],
         [FIRST],
+        [FIRST],
     ]
 
     page = (Path(__file__).parents[2] / "docs/queries.md").read_text(encoding="utf-8")
@@ -46,7 +47,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
     for (question, sql), expected in zip(questions, first_columns, strict=True):
         assert [row[0] for row in client.query(sql).rows] == expected, question
 
-    [[time_of_use]] = client.query(f"SELECT DISTINCT time FROM links WHERE subscriber = {SECOND}").rows
+    [[time_of_use]] = client.query(f"SELECT DISTINCT time_min FROM links WHERE subscriber = {SECOND}").rows
     assert NOW - 4 * DAY < time_of_use <= NOW - 3 * DAY
 
     [rule] = re.findall(r"--where '(.*)'", page)

@@ -53,7 +53,8 @@ class Pinned:
             CREATE TABLE subscribers AS SELECT id::HUGEINT AS id, community::HUGEINT AS community,
                 score::HUGEINT AS score, risk::HUGEINT AS fraud_risk, flagged = 1 AS flagged,
                 nullif(depth::HUGEINT, {2**64 - 1}) AS depth FROM f JOIN b USING (id);
-            CREATE TABLE edges AS SELECT COLUMNS(*)::HUGEINT FROM e;
+            CREATE MACRO stream_time() AS {END};
+            CREATE TABLE edges AS SELECT COLUMNS(*)::HUGEINT, time::HUGEINT AS time_min FROM e;
             CREATE TABLE calls AS SELECT COLUMNS('src|dst|time|duration')::HUGEINT, kind, answered FROM sent
                 WHERE time + duration + 3600 > {END};
             CREATE TABLE links AS SELECT src::HUGEINT AS subscriber, 'imei' AS kind, imei::HUGEINT AS value FROM sent
@@ -72,6 +73,7 @@ class Pinned:
     def rows(self, sql: str) -> list[tuple[Any, ...]]:
         answer = json.loads(self._request("POST", "query?", {"sql": sql}))
         assert (answer["superstep"], answer["cutoff"]) == (self.stamp["superstep"], self.stamp["cutoff"])
+        self.was_complete = answer.get("complete", True)
         return [tuple(row) for row in answer["rows"]]
 
     def streamed(self, sql: str) -> Counter[tuple[Any, ...]]:
@@ -98,7 +100,7 @@ def calls(draw: random.Random, count: int) -> list[tidewater.Insert]:
 
 
 def record(draw: random.Random, src: int, dst: int) -> tidewater.Insert:
-    """A call with fields. No caller has more handsets or cells than are kept."""
+    """A call with fields. No caller reaches the cap on handsets or cells."""
     is_text = draw.random() < 0.3
     return tidewater.Insert(
         src,
@@ -107,8 +109,8 @@ def record(draw: random.Random, src: int, dst: int) -> tidewater.Insert:
         duration=0 if is_text else draw.randrange(900),
         kind="sms" if is_text else "voice",
         answered=is_text or draw.random() < 0.8,
-        imei=350_000_000_000_000 + draw.randrange(16),
-        cell=draw.randrange(9),
+        imei=35_000_000 + draw.randrange(15),
+        cell=draw.randrange(8),
     )
 
 
@@ -179,7 +181,7 @@ def test_walks_equal_a_plain_search(start: Callable[..., Cluster]) -> None:
     graph = nx.Graph(pinned.duckdb.execute("SELECT src, dst FROM edges").fetchall())
     graph.add_nodes_from(pinned.owners)
     scores = dict(pinned.duckdb.execute("SELECT id, score FROM subscribers").fetchall())
-    lengths = set()
+    lengths, completeness = set(), set()
     for seed in range(200):
         draw = random.Random(seed)
         first, last = (draw.choice(draw.choice([IDS, IDS, IDS, [*IDS[:3], DEPARTED]])) for _ in range(2))
@@ -189,13 +191,20 @@ def test_walks_equal_a_plain_search(start: Callable[..., Cluster]) -> None:
         near = sorted((len(path) - 1, id, scores[id]) for id, path in paths.items() if len(path) <= hops + 1)
         sql = f"SELECT hops, id, score FROM neighbours({first}, hops => {hops}, max_degree => {max_degree})"
         assert pinned.rows(sql) == near, sql
+        unbounded = smallest_paths(graph, first, len(graph))
+        assert not pinned.was_complete or len(near) == sum(len(path) <= hops + 1 for path in unbounded.values()), sql
 
         path = paths.get(last, [])
         sql = f"SELECT hops, id FROM path({first}, {last}, max_degree => {max_degree}, max_hops => {max_hops})"
         rows = pinned.rows(sql)
         assert rows == (list(enumerate(path)) if len(path) <= max_hops + 1 else []), sql
+        shortest = unbounded.get(last, [])
+        assert not pinned.was_complete or rows == list(enumerate(shortest if len(shortest) <= max_hops + 1 else [])), (
+            sql
+        )
         lengths.add(len(rows))
-    assert lengths >= {0, 1, 3, 4, 5, 6} and max(lengths) > 8
+        completeness.add((bool(rows), pinned.was_complete))
+    assert lengths >= {0, 1, 3, 4, 5, 6} and max(lengths) > 8 and len(completeness) == 4
 
 
 def smallest_paths(graph: nx.Graph, first: int, max_degree: int) -> dict[int, list[int]]:

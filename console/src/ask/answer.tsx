@@ -6,26 +6,25 @@ import { Card, Empty, Score, Subscriber, Written } from "../parts";
 import { useRemembered } from "../remembered";
 import { linkToRing } from "../route";
 import type { Cell, Rows } from "../shapes";
-import { useStep } from "../window";
 
 const PAGE = 100;
 const SUBSCRIBER_COLUMNS = ["id", "src", "dst", "subscriber"];
-const TIME_COLUMNS = ["time", "first_time"];
-const ROUNDED_TIMES = [/\b(edges|links)\b/i, /\b(first_)?time\b/i];
+const TIME_COLUMNS = ["time", "first_time"].flatMap((name) => [name, `${name}_min`, `${name}_max`]);
 
-/** The rows as a gateway writes them. Only the columns' names are free text. */
-function csvOf(columns: string[], rows: Cell[][]): string {
-  const header = columns.map((name) => (/[",\r\n]/.test(name) ? `"${name.replaceAll('"', '""')}"` : name));
-  const lines = rows.map((row) => row.map((cell) => (typeof cell === "boolean" ? Number(cell) : cell)));
+/** The rows as a gateway writes them. */
+function csvOf({ columns, rows, complete }: Rows): string {
+  const quoted = (text: string) => (/[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
+  const written = (cell: Cell) => (typeof cell === "boolean" ? Number(cell) : cell && quoted(String(cell)));
+  const lines =
+    complete === false ? [[...columns, "complete"], ...rows.map((row) => [...row, false])] : [columns, ...rows];
   // Readers of CSV skip an empty line.
-  return [header, ...lines].map((cells) => `${cells.join() || '""'}\n`).join("");
+  return lines.map((cells) => `${cells.map(written).join() || '""'}\n`).join("");
 }
 
-export function Answer({ sql, answer: { columns, rows, superstep } }: { sql: string; answer: Rows }) {
+export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
+  const { columns, rows, superstep, complete, time_resolution_s: step } = answer;
   const [first, setFirst] = useRemembered(`rows ${superstep} ${sql}`, 0);
-  const save = () => download(`query-superstep-${superstep}.csv`, csvOf(columns, rows));
-  const step = useStep();
-  const mayBeRounded = step > 1 && ROUNDED_TIMES.every((word) => word.test(`${sql} ${columns.join()}`));
+  const save = () => download(`query-superstep-${superstep}.csv`, csvOf(answer));
   const alignment = columns.map((name) => ([...SUBSCRIBER_COLUMNS, "community"].includes(name) ? "" : "number"));
   const aside = (
     <span class="actions">
@@ -37,7 +36,15 @@ export function Answer({ sql, answer: { columns, rows, superstep } }: { sql: str
   );
   return (
     <Card name="Answer" title={counted(rows.length, "row")} aside={aside}>
-      {mayBeRounded && <p class="remark">The times of edges and links are rounded down, by up to {count(step)} s.</p>}
+      {complete === false && (
+        <p class="remark">
+          This answer may not be complete. A caller keeps only 16 handsets, 8 cells and 1,024 calls, each call for an
+          hour, and a walk stops at max_degree.
+        </p>
+      )}
+      {step !== undefined && step > 1 && (
+        <p class="remark">The times of edges and links are rounded down, by up to {count(step)} s.</p>
+      )}
       <div class="scroll answer" key={first}>
         <table>
           <thead>

@@ -14,16 +14,17 @@ export const examplesFor = (id: Id): Record<string, string> => ({
   "Who called this range?": `SELECT src, sum(weight) AS calls FROM edges\nWHERE starts_with(dst, '${id.slice(0, 6)}')\nGROUP BY src ORDER BY calls DESC LIMIT 100`,
   "Who called several flagged numbers?":
     "SELECT src, count(*) AS flagged_callees FROM edges\nWHERE dst IN (SELECT id FROM subscribers WHERE flagged)\nGROUP BY src HAVING flagged_callees >= 2\nORDER BY flagged_callees DESC LIMIT 100",
-  "Who called most new numbers today?":
-    "SELECT src, count(*) AS new_callees FROM edges\nWHERE first_time >= stream_time() - 86400\nGROUP BY src ORDER BY new_callees DESC LIMIT 100",
+  "Who surely called most new numbers in two days?":
+    "SELECT src, count(*) AS new_callees FROM edges\nWHERE first_time_min >= stream_time() - 2 * 86400\nGROUP BY src ORDER BY new_callees DESC LIMIT 100",
   "How are the scores spread?":
     "SELECT score / 100 * 100 AS band, count(*) AS numbers FROM subscribers\nWHERE NOT flagged GROUP BY band",
 });
 
 export const tablesOf = (programs: Program[]): Record<string, string> => ({
   subscribers: [...new Set(["id", ...programs.flatMap(({ columns }) => columns)])].join(", "),
-  edges: "src, dst, weight, time, first_time",
+  edges:
+    "src, dst, weight, time, first_time. The times are rounded, so compare their bounds, such as time_min and time_max",
   calls: "src, dst, time, duration, kind, answered. Only the last hour's",
-  links: "subscriber, kind ('imei' or 'cell'), value, time",
+  links: "subscriber, kind ('imei' or 'cell'), value, time, time_min, time_max",
   "neighbours(id), path(a, b)": "hops, and the columns of subscribers",
 });

@@ -16,7 +16,7 @@ const NUMBER_DIGITS_MAX = 16;
 /** Opens the query for everyone else who has used a handset or a cell. */
 const linkToUsers = (id: Id, kind: Cell, value: Cell) =>
   linkToQuery(
-    `SELECT subscriber, time FROM links\nWHERE kind = '${kind}' AND value = ${value} AND subscriber <> ${id}\nORDER BY time DESC LIMIT 1000`,
+    `SELECT subscriber, time FROM links\nWHERE kind = '${kind}' AND value = ${value} AND subscriber <> ${id}\nORDER BY time_min DESC LIMIT 1000`,
   );
 
 /** This scans every subscriber's handsets, so the number's own are shown without waiting for it. */

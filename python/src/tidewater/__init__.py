@@ -37,7 +37,16 @@ from .answers import (
     Zone,
 )
 from .client import Client
-from .errors import EarlyWarning, LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
+from .errors import (
+    EarlyWarning,
+    IncompleteWarning,
+    LateWarning,
+    OtherCluster,
+    Refused,
+    RepeatsWarning,
+    TidewaterError,
+    Unreachable,
+)
 from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
 
 __all__ = [
@@ -61,6 +70,7 @@ __all__ = [
     "Found",
     "Gap",
     "Health",
+    "IncompleteWarning",
     "Insert",
     "LateWarning",
     "Mark",

@@ -13,11 +13,17 @@ class Stamp(Struct, frozen=True):
 
 
 class Rows(Stamp, frozen=True):
-    """A query's answer. A value is a number, a boolean, a kind's name, or None for an empty result."""
+    """A query's answer. A value is a number, a boolean, a text, or None for an empty result.
+
+    `complete` is false if it may depend on what a cap has left out. If it shows the times of edges or links, each is
+    less than `time_resolution_s` early.
+    """
 
     stream_time: int
     columns: list[str]
     rows: list[list[Any]]
+    complete: bool = True
+    time_resolution_s: int | None = None
 
 
 class Health(Struct, frozen=True):

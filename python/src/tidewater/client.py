@@ -32,7 +32,7 @@ from .answers import (
     Suspects,
     Written,
 )
-from .errors import LateWarning, RepeatsWarning, TidewaterError
+from .errors import IncompleteWarning, LateWarning, RepeatsWarning, TidewaterError
 from .updates import Clear, Flag, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
@@ -254,8 +254,14 @@ class Client:
         return self._find(Evidence, f"/v1/rings/{operator.index(label)}/evidence", {})
 
     def query(self, sql: str) -> Rows:
-        """Answers one SELECT from one superstep. `pd.DataFrame(answer.rows, columns=answer.columns)` gives a frame."""
-        return self._read(Rows, "/v1/query", {}, msgspec.json.encode({"sql": sql}))
+        """Answers one SELECT from one superstep. `pd.DataFrame(answer.rows, columns=answer.columns)` gives a frame.
+
+        It warns of an answer that is not `complete`, since such a frame would not say so.
+        """
+        answer = self._read(Rows, "/v1/query", {}, msgspec.json.encode({"sql": sql}))
+        if not answer.complete:
+            warnings.warn("the answer may not be complete, since a cap has left something out", IncompleteWarning, 2)
+        return answer
 
     def number(self, text: str, *, region: str | None = None) -> int:
         """The id of a number as a person wrote it. A national one is read in `region`, by default the gateway's."""

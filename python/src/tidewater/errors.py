@@ -83,5 +83,9 @@ class EarlyWarning(UserWarning):
     """No longer given, since no call waits. One that is dated after the window's end raises `Refused`."""
 
 
+class IncompleteWarning(UserWarning):
+    """A query's answer may depend on what a cap has left out."""
+
+
 class LateWarning(UserWarning):
     """Some calls had no effect, because they had already left the window."""

@@ -57,8 +57,14 @@ pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";
 /// The header that names the cutoff of an answer.
 pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
 
-/// The header of an export of edges that says how exact its times are: each is less than so many seconds early.
+/// The header of an export of edges, or of a query that shows their times, that says how exact its times are: each is less than so many seconds early.
 pub const TIME_RESOLUTION_HEADER: &str = "tidewater-time-resolution";
+
+/// The header, with the value `false`, of a table or a query's answer that a cap may have cut short.
+pub const COMPLETE_HEADER: &str = "tidewater-complete";
+
+/// The column that such a table has.
+pub const COMPLETE_COLUMN: &str = "complete";
 
 /// The header in which a query's CSV or Parquet names the stream time of its superstep.
 pub const STREAM_TIME_HEADER: &str = "tidewater-stream-time";

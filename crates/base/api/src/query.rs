@@ -1,6 +1,8 @@
 //! Queries in SQL.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::openapi::schema::SchemaType;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
@@ -39,18 +41,25 @@ pub struct QueryOptions {
 
 /// A query's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(bound = "")]
 pub struct Rows<List = Vec<Vec<Cell>>> {
     /// The cluster's stream time in this superstep, in Unix seconds.
     pub stream_time: u32,
     /// The names of the columns.
     pub columns: Vec<String>,
     /// Each row has a value for each column.
-    #[schema(value_type = Vec<Vec<Cell>>)]
+    #[schema(value_type = Vec<Vec<CellSchema>>)]
     pub rows: List,
+    /// False if the answer may depend on what a cap has left out, such as a caller's calls beyond its last 1,024.
+    #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]
+    pub complete: bool,
+    /// If it shows the times of edges or links, each is less than so many seconds early.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_resolution_s: Option<u32>,
 }
 
 /// One value of a query's answer. To read numbers that need over 64 bits, take the rows as `i128`s instead.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
 #[allow(missing_docs)]
 pub enum Cell {
@@ -58,19 +67,40 @@ pub enum Cell {
     Null,
     Boolean(bool),
     Unsigned(u64),
-    #[schema(value_type = NegativeInteger)]
     Negative(i64),
-    /// The kind of a call or a link.
+    /// An average, or another number that need not be whole.
+    #[serde(deserialize_with = "fraction")]
+    Fraction(f64),
+    /// The kind of a call or a link, or a text that the query has chosen.
     Kind(String),
 }
 
-/// A cell must fit exactly one variant's schema, and that of `i64` would fit most unsigned numbers too.
-struct NegativeInteger;
+/// A whole number that is too long for the other variants is read as a float too, and must not be taken rounded.
+fn fraction<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    let number = Some(f64::deserialize(deserializer)?).filter(|&it| (i64::MIN as f64) < it && it < u64::MAX as f64);
+    number.ok_or_else(|| D::Error::custom("a number needs over 64 bits"))
+}
 
-impl ToSchema for NegativeInteger {}
+/// One value of a query's answer. A whole number may need 128 bits.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[schema(as = Cell)]
+#[expect(dead_code, reason = "a value must fit exactly one variant's schema, and those of `Cell`'s numbers overlap")]
+enum CellSchema {
+    Null,
+    Boolean(bool),
+    #[schema(value_type = CellNumber)]
+    Number(f64),
+    Text(String),
+}
 
-impl PartialSchema for NegativeInteger {
+/// A generated client that read every number as a float would round ids.
+struct CellNumber;
+
+impl ToSchema for CellNumber {}
+
+impl PartialSchema for CellNumber {
     fn schema() -> RefOr<Schema> {
-        ObjectBuilder::new().schema_type(Type::Integer).maximum(Some(-1)).into()
+        ObjectBuilder::new().schema_type(SchemaType::from_iter([Type::Integer, Type::Number])).into()
     }
 }

@@ -206,6 +206,9 @@ pub struct ExportOptions {
     pub raw: bool,
     /// Give each flag or clearance a checksum of who set it, when and why, which `tidewater verify` compares.
     pub notes: bool,
+    /// Give the CSV of `activity` the column `complete` if any row has reached a cap, as every other table has it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub caps: bool,
     /// Export the superstep that this pin holds.
     pub pin: Option<String>,
 }

@@ -8,6 +8,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod caps;
 mod cdlp;
 mod converging;
 mod counters;
@@ -25,6 +26,7 @@ mod triangles;
 mod votes;
 mod wcc;
 
+pub use caps::Cap;
 pub use cdlp::Cdlp;
 pub use converging::{ConvergingContext, ConvergingProgram, ROUND_LIMIT_MAX};
 pub use counters::{Counters, Counting, Degrees, Prefixes, RecentActivity, WindowActivity};

@@ -93,6 +93,12 @@ impl Column {
         Self { name: name.to_owned(), meaning, bytes }
     }
 
+    /// Whether its values can be written as signed integers, which may be subtracted. A plain number of eight bytes may
+    /// be a hash, and need them all.
+    pub fn fits_i64(&self) -> bool {
+        self.meaning != Meaning::Id && (self.bytes < 8 || self.meaning != Meaning::Number)
+    }
+
     /// The value that some packed bytes begin with.
     #[inline]
     fn unpack(&self, bytes: &[u8]) -> u64 {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, NULL, Value};
+use crate::{Batch, NULL, Value, fraction, ranges};
 
 /// An expression. Whoever makes one bounds its depth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,18 @@ pub enum Expr {
     Is(Box<Expr>, Value),
     /// The first, or null if the second holds.
     Unless(Box<[Expr; 2]>),
+    /// Conditions, each followed by its value, and last the value for when none of them holds.
+    Case(Vec<Expr>),
+    /// The first that is not null.
+    Coalesce(Vec<Expr>),
+    /// Whether a value's decimal digits match a pattern, as [`is_like`] says.
+    Like(Box<Expr>, Box<str>),
+    /// A value that is known only to lie between these two. It counts as the first, except within the next two.
+    Within(Box<[Expr; 2]>),
+    /// Whether a condition holds for any of the values that those allow. The outcome is never null.
+    MayHold(Box<Expr>),
+    /// Whether those may leave an expression more than one value. The outcome is never null.
+    IsUnsettled(Box<Expr>),
 }
 
 /// An operator with two operands.
@@ -49,12 +61,20 @@ pub enum Operator {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
+    Least,
+    /// A division that does not truncate. Its values can be compared, and read by [`as_float`](crate::as_float).
+    Ratio,
 }
 
 impl Expr {
     /// An operator applied to two operands.
     pub fn binary(operator: Operator, left: Self, right: Self) -> Self {
         Self::Binary(operator, Box::new([left, right]))
+    }
+
+    /// Some value between two numbers.
+    pub fn within(low: Value, high: Value) -> Self {
+        Self::Within(Box::new([low, high].map(Self::Constant)))
     }
 
     /// The expression's value in each row. Each of `sets` is sorted.
@@ -99,6 +119,25 @@ impl Expr {
                 let [values, conditions] = operands.each_ref().map(of);
                 pairs(&values, &conditions).map(|(value, condition)| if condition > 0 { NULL } else { value }).collect()
             }
+            Self::Case(operands) => {
+                let (branches, otherwise) = operands.as_chunks();
+                branches.iter().rfold(of(&otherwise[0]).into_owned(), |rest, [condition, value]| {
+                    let choose = |((condition, value), rest)| if condition > 0 { value } else { rest };
+                    pairs(&of(condition), &of(value)).zip(rest).map(choose).collect()
+                })
+            }
+            Self::Coalesce(operands) => operands.iter().fold(constant(NULL), |so_far, operand| {
+                pairs(&so_far, &of(operand)).map(|(first, next)| if first == NULL { next } else { first }).collect()
+            }),
+            Self::Like(operand, pattern) => {
+                let matches = |value: Value| is_like(&value.to_string(), pattern).into();
+                of(operand).iter().map(|&value| if value == NULL { NULL } else { matches(value) }).collect()
+            }
+            Self::Within(bounds) => return bounds[0].evaluate(batch, sets),
+            Self::MayHold(it) => ranges::of(it, batch, sets).iter().map(|range| range.may_hold().into()).collect(),
+            Self::IsUnsettled(it) => {
+                ranges::of(it, batch, sets).iter().map(|range| range.is_unsettled().into()).collect()
+            }
         })
     }
 
@@ -106,10 +145,15 @@ impl Expr {
     pub fn operands(&self) -> &[Self] {
         match self {
             Self::Column(_) | Self::Constant(_) => &[],
-            Self::Binary(_, operands) | Self::Unless(operands) => &**operands,
+            Self::Binary(_, operands) | Self::Unless(operands) | Self::Within(operands) => &**operands,
             Self::Between(operands) => &**operands,
-            Self::All(operands) | Self::Any(operands) => operands,
-            Self::In(operand, _) | Self::StartsWith(operand, _) | Self::Is(operand, _) => std::slice::from_ref(operand),
+            Self::All(operands) | Self::Any(operands) | Self::Case(operands) | Self::Coalesce(operands) => operands,
+            Self::In(operand, _)
+            | Self::StartsWith(operand, _)
+            | Self::Is(operand, _)
+            | Self::Like(operand, _)
+            | Self::MayHold(operand)
+            | Self::IsUnsettled(operand) => std::slice::from_ref(operand),
         }
     }
 
@@ -117,16 +161,42 @@ impl Expr {
     pub fn operands_mut(&mut self) -> &mut [Self] {
         match self {
             Self::Column(_) | Self::Constant(_) => &mut [],
-            Self::Binary(_, operands) | Self::Unless(operands) => &mut **operands,
+            Self::Binary(_, operands) | Self::Unless(operands) | Self::Within(operands) => &mut **operands,
             Self::Between(operands) => &mut **operands,
-            Self::All(operands) | Self::Any(operands) => operands,
-            Self::In(operand, _) | Self::StartsWith(operand, _) | Self::Is(operand, _) => std::slice::from_mut(operand),
+            Self::All(operands) | Self::Any(operands) | Self::Case(operands) | Self::Coalesce(operands) => operands,
+            Self::In(operand, _)
+            | Self::StartsWith(operand, _)
+            | Self::Is(operand, _)
+            | Self::Like(operand, _)
+            | Self::MayHold(operand)
+            | Self::IsUnsettled(operand) => std::slice::from_mut(operand),
         }
     }
 
-    /// How many columns, constants and operations it has.
+    /// A copy in which each outermost part that has a replacement is replaced.
+    pub fn replacing(&self, replacement: &impl Fn(&Self) -> Option<Self>) -> Self {
+        let mut copy = self.clone();
+        copy.replace(replacement);
+        copy
+    }
+
+    /// The same in place.
+    pub fn replace(&mut self, replacement: &impl Fn(&Self) -> Option<Self>) {
+        match replacement(self) {
+            Some(new) => *self = new,
+            None => self.operands_mut().iter_mut().for_each(|operand| operand.replace(replacement)),
+        }
+    }
+
+    /// Whether it, or any part of it, passes a test.
+    pub fn contains(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.operands().iter().any(|operand| operand.contains(test))
+    }
+
+    /// How many columns, constants and operations it has. A pattern counts as one for each of its letters.
     pub fn terms(&self) -> usize {
-        1 + self.operands().iter().map(Self::terms).sum::<usize>()
+        let own = if let Self::Like(_, pattern) = self { 1 + pattern.len() } else { 1 };
+        own + self.operands().iter().map(Self::terms).sum::<usize>()
     }
 
     /// The columns that some expressions read, in order.
@@ -144,8 +214,14 @@ impl Expr {
 }
 
 impl Operator {
+    /// Whether it gives true or false.
+    pub fn is_comparison(self) -> bool {
+        use Operator::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+        matches!(self, Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual)
+    }
+
     /// Each arm is a loop of its own, so that the operator is chosen once for a batch.
-    fn apply(self, pairs: impl Iterator<Item = (Value, Value)>) -> Vec<Value> {
+    pub(crate) fn apply(self, pairs: impl Iterator<Item = (Value, Value)>) -> Vec<Value> {
         match self {
             Self::Add => each(pairs, Value::saturating_add),
             Self::Subtract => each(pairs, Value::saturating_sub),
@@ -158,6 +234,8 @@ impl Operator {
             Self::LessOrEqual => each(pairs, |left, right| left <= right),
             Self::Greater => each(pairs, |left, right| left > right),
             Self::GreaterOrEqual => each(pairs, |left, right| left >= right),
+            Self::Least => each(pairs, Value::min),
+            Self::Ratio => each(without_zero_divisors(pairs), fraction::encode),
         }
     }
 }
@@ -182,11 +260,11 @@ fn at_most(left: Value, right: Value) -> Value {
     unless_null(left, right, |left, right| left <= right)
 }
 
-fn and(left: Value, right: Value) -> Value {
+pub(crate) fn and(left: Value, right: Value) -> Value {
     if left == 0 || right == 0 { 0 } else { unless_null(left, right, |_, _| true) }
 }
 
-fn or(left: Value, right: Value) -> Value {
+pub(crate) fn or(left: Value, right: Value) -> Value {
     if left > 0 || right > 0 { 1 } else { unless_null(left, right, |_, _| false) }
 }
 
@@ -194,8 +272,29 @@ fn pairs(left: &[Value], right: &[Value]) -> impl Iterator<Item = (Value, Value)
     left.iter().copied().zip(right.iter().copied())
 }
 
+/// SQL's `LIKE`: in the pattern, `%` stands for any letters and `_` for one.
+pub fn is_like(text: &str, pattern: &str) -> bool {
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    // What follows the last `%`, and the text that it has yet to be tried on.
+    let mut retry = None;
+    loop {
+        match (pattern.next(), text.clone().next()) {
+            (None, None) => return true,
+            (Some('%'), _) => retry = Some((pattern.clone(), text.clone())),
+            (Some(wanted), Some(found)) if wanted == '_' || wanted == found => _ = text.next(),
+            _ => {
+                let Some((rest, untried)) = &mut retry else { return false };
+                if untried.next().is_none() {
+                    return false;
+                }
+                (pattern, text) = (rest.clone(), untried.clone());
+            }
+        }
+    }
+}
+
 /// Where the runs of numbers with a prefix begin and end, by turns: for 37, they are 37, 38, 370, 380 and so on.
-fn prefix_bounds(prefix: Value) -> Vec<Value> {
+pub(crate) fn prefix_bounds(prefix: Value) -> Vec<Value> {
     let scales = std::iter::successors(Some(1), |scale: &Value| scale.checked_mul(10));
     let bounds = scales.flat_map(|scale| {
         let start = prefix.checked_mul(scale);

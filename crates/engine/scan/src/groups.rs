@@ -67,6 +67,18 @@ impl Aggregate {
         }
     }
 
+    /// The same, to be changed.
+    pub fn operand_mut(&mut self) -> Option<&mut Expr> {
+        match self {
+            Self::Count => None,
+            Self::CountValues(operand)
+            | Self::CountDistinct(operand)
+            | Self::Sum(operand)
+            | Self::Min(operand)
+            | Self::Max(operand) => Some(operand),
+        }
+    }
+
     fn identity(&self) -> Accumulator {
         let value = match self {
             Self::Count | Self::CountValues(_) | Self::CountDistinct(_) => Some(0),

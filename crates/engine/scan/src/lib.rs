@@ -28,15 +28,18 @@
 
 mod batch;
 mod expr;
+mod fraction;
 mod groups;
 mod output;
 mod pipeline;
+mod ranges;
 mod row_set;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::Batch;
-pub use self::expr::{Expr, Operator};
+pub use self::expr::{Expr, Operator, is_like};
+pub use self::fraction::as_float;
 pub use self::groups::{Aggregate, Grouping};
 pub use self::output::{Output, SortKey};
 pub use self::pipeline::{Execution, Partial, Pipeline};
@@ -54,7 +57,9 @@ pub const ROWS_MAX: usize = 100_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum OverBudget {
-    #[error("the answer has over {ROWS_MAX} rows; add a condition or a LIMIT, or stream it")]
+    #[error(
+        "the answer has over {ROWS_MAX} rows, with any that OFFSET skips; add a condition or a LIMIT, or stream it"
+    )]
     Rows,
     #[error("the query has over {ROWS_MAX} groups; add a condition, or group by fewer values")]
     Groups,

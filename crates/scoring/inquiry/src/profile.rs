@@ -8,7 +8,7 @@ use tidewater_programs::{ABSENT, Meaning, Row, Schema};
 use tidewater_protocol::results::Crossing;
 
 /// A subscriber's `id`, and every column of one program. If that reached its limit on rounds, `converged` is false.
-/// If it gives this subscriber no score, `scored` is false.
+/// If it gives this subscriber no score, `scored` is false, and if its counts have reached a cap, `complete` is.
 ///
 /// ```
 /// use tidewater_inquiry::Profile;
@@ -52,6 +52,9 @@ impl Profile {
         }
         if !self.schema.is_scored(&self.row) {
             object.serialize_entry("scored", &false)?;
+        }
+        if !self.schema.is_complete(&self.row) {
+            object.serialize_entry("complete", &false)?;
         }
         if self.is_cleared {
             object.serialize_entry("cleared", &true)?;

@@ -152,6 +152,7 @@ impl From<QueryError> for Refusal {
             QueryError::OverBudget(_)
             | QueryError::TooLarge(_)
             | QueryError::Memory { .. }
+            | QueryError::NotKept(_)
             | QueryError::Unwatchable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             QueryError::Read(error) => error.into(),
         }

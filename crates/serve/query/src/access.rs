@@ -30,7 +30,7 @@ fn fewest_named<'a>(conditions: &'a [Expr], columns: &[usize], sets: &'a [Vec<Va
 
 fn named_by<'a>(condition: &'a Expr, columns: &[usize], sets: &'a [Vec<Value>]) -> Option<Named<'a>> {
     let (column, values) = match (condition, condition.operands()) {
-        (Expr::All(_), conditions) => return fewest_named(conditions, columns, sets),
+        (Expr::All(_) | Expr::MayHold(_), conditions) => return fewest_named(conditions, columns, sets),
         (Expr::Any(_), conditions) => {
             let each = conditions.iter().map(|condition| named_by(condition, columns, sets));
             return Some(each.collect::<Option<Vec<_>>>()?.concat());

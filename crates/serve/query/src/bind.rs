@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 
 use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
+use tidewater_model::Fields;
 use tidewater_records::links;
 use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value};
 
+use crate::choices::{case, coalesce, like};
 use crate::error::{Result, invalid};
+use crate::fractions;
 use crate::literal::{Comparison, as_written, subscriber, text};
 use crate::plan::{Planner, Set};
 use crate::rule::unwatchable;
-use crate::tables::{Field, Table, Type};
+use crate::tables::{Field, Table, Type, first_time, link_columns};
 
 /// Until the groups' rows are laid out, an aggregate stands in expressions as a column with a number from here up.
 pub(crate) const FIRST_AGGREGATE: usize = 1 << 16;
@@ -24,7 +27,7 @@ pub(crate) struct Typed {
 
 /// Binds the expressions of one `SELECT`, and collects the sets and aggregates in them.
 pub(crate) struct Binder<'a> {
-    planner: &'a Planner<'a>,
+    pub(crate) planner: &'a Planner<'a>,
     /// The table, and what the query calls it. Where only constants are allowed, there is none.
     table: Option<(Table, &'a str)>,
     /// The names that `AS` has given.
@@ -36,23 +39,28 @@ pub(crate) struct Binder<'a> {
 }
 
 impl Typed {
-    /// An operation on constants is worked out at once.
-    fn new(expr: Expr, shown_as: Type) -> Self {
-        let is_constant = !matches!(expr, Expr::Column(_) | Expr::In(..))
+    /// An operation on constants is worked out at once. A fraction keeps its two parts, so that it stays exact.
+    pub(crate) fn new(expr: Expr, shown_as: Type) -> Self {
+        let is_constant = !matches!(expr, Expr::Column(_) | Expr::In(..) | Expr::Binary(Operator::Ratio, _))
             && expr.operands().iter().all(|operand| matches!(operand, Expr::Constant(_)));
         let expr = if is_constant { Expr::Constant(expr.evaluate(&Batch::new(1, Vec::new()), &[])[0]) } else { expr };
         Self { expr, shown_as }
     }
 
     fn number(value: Value) -> Self {
-        Self::new(Expr::Constant(value), if u64::try_from(value).is_ok() { Type::Unsigned } else { Type::Integer })
+        let shown_as = match value {
+            _ if i64::try_from(value).is_ok() => Type::Count,
+            _ if u64::try_from(value).is_ok() => Type::Unsigned,
+            _ => Type::Integer,
+        };
+        Self::new(Expr::Constant(value), shown_as)
     }
 
     fn is(expr: Expr, value: Value, is_negated: bool) -> Self {
         Self::condition(Expr::Is(Box::new(expr), value), is_negated)
     }
 
-    fn condition(expr: Expr, is_negated: bool) -> Self {
+    pub(crate) fn condition(expr: Expr, is_negated: bool) -> Self {
         let plain = Self::new(expr, Type::Boolean);
         if is_negated {
             Self::condition(Expr::binary(Operator::Equal, plain.expr, Expr::Constant(0)), false)
@@ -84,9 +92,9 @@ impl<'a> Binder<'a> {
     }
 
     /// Without a window no edge has a `first_time`, so a condition on it would find nobody, and look like an answer.
-    fn refuse_unknown_times(&self, condition: &Expr) -> Result<()> {
-        let lacks_times = matches!(self.table, Some((Table::Edges, _))) && !self.planner.catalog.has_window;
-        if lacks_times && self.needs_value(condition, &Field::first_time().value(), &mut BTreeSet::new()) {
+    pub(crate) fn refuse_unknown_times(&self, condition: &Expr) -> Result<()> {
+        let lacks_times = matches!(self.table, Some((Table::Edges, _))) && self.planner.catalog.window.is_none();
+        if lacks_times && self.needs_value(condition, &first_time(), &mut BTreeSet::new()) {
             return invalid("first_time cannot be compared, since only a cluster with a window keeps it");
         }
         Ok(())
@@ -107,9 +115,14 @@ impl<'a> Binder<'a> {
         }
     }
 
-    pub(crate) fn number(&mut self, tree: &ast::Expr) -> Result<Expr> {
-        match self.bind(tree)? {
-            Typed { shown_as: Type::Kind(names), .. } => not_a_kind(names),
+    fn number(&mut self, tree: &ast::Expr) -> Result<Typed> {
+        let typed = self.bind(tree)?;
+        check_comparable(typed.shown_as, Type::Integer).map(|()| typed)
+    }
+
+    pub(crate) fn whole_number(&mut self, tree: &ast::Expr) -> Result<Expr> {
+        match self.number(tree)? {
+            Typed { shown_as: Type::Fraction, .. } => fractions::not_whole(),
             Typed { expr, .. } => Ok(expr),
         }
     }
@@ -118,7 +131,7 @@ impl<'a> Binder<'a> {
         if self.table.is_some_and(|(table, _)| table.has_results()) {
             self.planner.note_result_column(field.number);
         }
-        Typed::new(field.value(), field.shown_as)
+        Typed::new(field.value.clone(), field.shown_as)
     }
 
     pub(crate) fn alias(&self, name: &str) -> Result<Option<Typed>> {
@@ -128,7 +141,7 @@ impl<'a> Binder<'a> {
 
     fn name(&self, name: &str) -> Result<Typed> {
         let Some((table, _)) = self.table else { return invalid(format!("a constant is needed in place of {name}")) };
-        let is_visible = |field: &Field| self.keys.as_ref().is_none_or(|keys| keys.contains(&field.value()));
+        let is_visible = |field: &Field| self.keys.as_ref().is_none_or(|keys| keys.contains(&field.value));
         match (self.planner.catalog.find(table, name), self.alias(name)?) {
             (Ok(Some(field)), alias) if alias.is_none() || is_visible(&field) => Ok(self.field(&field)),
             (_, Some(alias)) => Ok(alias),
@@ -155,7 +168,7 @@ impl<'a> Binder<'a> {
             ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => Ok(Typed::condition(self.condition(expr)?, true)),
             ast::Expr::UnaryOp { op: op @ (UnaryOperator::Plus | UnaryOperator::Minus), expr } => {
                 let operator = if *op == UnaryOperator::Plus { Operator::Add } else { Operator::Subtract };
-                Ok(Typed::new(Expr::binary(operator, Expr::Constant(0), self.number(expr)?), Type::Integer))
+                fractions::apply(self.planner, operator, Typed::number(0), self.number(expr)?)
             }
             ast::Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.chain(tree, op),
             ast::Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
@@ -163,16 +176,20 @@ impl<'a> Binder<'a> {
                 let value = self.bind(expr)?;
                 let low = self.comparable(low, value.shown_as, Comparison::Order)?;
                 refuse_chain(expr, value.shown_as, low.shown_as)?;
-                let operands = [value.expr, low.expr, self.comparable(high, value.shown_as, Comparison::Order)?.expr];
-                Ok(Typed::condition(Expr::Between(Box::new(operands)), *negated))
-            }
-            ast::Expr::In { expr: member, target, negated, .. } => {
-                let Typed { mut expr, shown_as } = self.bind(member)?;
-                let set = self.set(target, shown_as)?;
-                if let (Some(_), Set::Selected(plan)) = (as_written(member), &set) {
-                    expr = self.comparable(member, plan.columns()[0].shown_as, Comparison::Equality)?.expr;
+                let high = self.comparable(high, value.shown_as, Comparison::Order)?;
+                if [&value, &low, &high].iter().all(|it| it.shown_as != Type::Fraction) {
+                    return Ok(Typed::condition(Expr::Between(Box::new([value.expr, low.expr, high.expr])), *negated));
                 }
-                Ok(Typed::condition(Expr::In(Box::new(expr), position_or_push(&mut self.sets, set)), *negated))
+                let at_most = |left, right| fractions::apply(self.planner, Operator::LessOrEqual, left, right);
+                let conditions = vec![at_most(low, value.clone())?.expr, at_most(value, high)?.expr];
+                Ok(Typed::condition(Expr::All(conditions), *negated))
+            }
+            ast::Expr::In { expr, target, negated, .. } => Ok(Typed::condition(self.is_in(expr, target)?, *negated)),
+            ast::Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
+                Ok(Typed::condition(like(self, expr, pattern)?, *negated))
+            }
+            ast::Expr::Case { operand, conditions, else_result, .. } => {
+                case(self, operand.as_deref(), conditions, else_result.as_deref())
             }
             ast::Expr::IsNull(it) => Ok(Typed::is(self.bind(it)?.expr, NULL, false)),
             ast::Expr::IsNotNull(it) => Ok(Typed::is(self.bind(it)?.expr, NULL, true)),
@@ -184,7 +201,7 @@ impl<'a> Binder<'a> {
             ast::Expr::Subquery(_) => invalid("a subquery is supported only after IN"),
             ast::Expr::Tuple(_) => invalid("a list of values is supported only after IN"),
             _ => invalid(
-                "an expression is not supported; there are comparisons, AND, OR, NOT, BETWEEN, IN and + - * / %",
+                "an expression is not supported; there are comparisons, AND, OR, NOT, BETWEEN, IN, LIKE, CASE and + - * / %",
             ),
         }
     }
@@ -204,7 +221,7 @@ impl<'a> Binder<'a> {
         Ok(Typed::condition(combine(conditions), false))
     }
 
-    fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Typed> {
+    pub(crate) fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Typed> {
         let (operator, shown_as) = match op {
             BinaryOperator::Plus => (Operator::Add, Type::Integer),
             BinaryOperator::Minus => (Operator::Subtract, Type::Integer),
@@ -224,18 +241,30 @@ impl<'a> Binder<'a> {
         } else {
             Comparison::Order
         };
-        let operands = if shown_as == Type::Integer {
+        let [left, right] = if shown_as == Type::Integer {
             [self.number(left)?, self.number(right)?]
         } else if as_written(left).is_some() {
             let right = self.bind(right)?;
-            [self.comparable(left, right.shown_as, comparison)?.expr, right.expr]
+            [self.comparable(left, right.shown_as, comparison)?, right]
         } else {
             let first = self.bind(left)?;
             let second = self.comparable(right, first.shown_as, comparison)?;
             refuse_chain(left, first.shown_as, second.shown_as)?;
-            [first.expr, second.expr]
+            [first, second]
+        };
+        let operands = match (&left.expr, &right.expr) {
+            (link, &Expr::Constant(key)) | (&Expr::Constant(key), link)
+                if comparison == Comparison::Equality && self.is_link(link) && as_handset(key) != key =>
+            {
+                [link.clone(), by_kind_of_link(Expr::Constant(as_handset(key)), Expr::Constant(key))]
+            }
+            _ => return fractions::apply(self.planner, operator, left, right),
         };
         Ok(Typed::new(Expr::Binary(operator, Box::new(operands)), shown_as))
+    }
+
+    fn is_link(&self, expr: &Expr) -> bool {
+        matches!((self.table, expr), (Some((Table::Links, _)), Expr::Column(link_columns::VALUE)))
     }
 
     /// Binds what is compared with a value of the type `other`.
@@ -250,27 +279,54 @@ impl<'a> Binder<'a> {
             let unknown = || invalid(format!("there is no kind '{text}'; this table has '{}'", names.join("' and '")));
             return position.map_or_else(unknown, |position| Ok(Typed::new(Expr::Constant(position as Value), other)));
         }
+        if let (Type::Text, Some(text)) = (other, text(tree)) {
+            return self.planner.text(text);
+        }
         let typed = self.bind(tree)?;
         check_comparable(typed.shown_as, other).map(|()| typed)
     }
 
-    fn set(&mut self, target: &ast::InTarget, member: Type) -> Result<Set> {
+    fn is_in(&mut self, tree: &ast::Expr, target: &ast::InTarget) -> Result<Expr> {
+        let mut member = self.bind(tree)?;
         match target {
             ast::InTarget::List(list) => {
-                let values = list.iter().map(|item| match self.comparable(item, member, Comparison::Equality)?.expr {
+                let items = list.iter().map(|item| self.comparable(item, member.shown_as, Comparison::Equality));
+                let items = items.collect::<Result<Vec<_>>>()?;
+                if items.iter().chain([&member]).any(|it| it.shown_as == Type::Fraction) {
+                    let equals = |it| fractions::apply(self.planner, Operator::Equal, self.planner.copy(&member)?, it);
+                    return items.into_iter().map(|it| Ok(equals(it)?.expr)).collect::<Result<_>>().map(Expr::Any);
+                }
+                let values = items.into_iter().map(|item| match item.expr {
                     Expr::Constant(value) => Ok(value),
                     _ => invalid("a list after IN may have only constants"),
                 });
-                Ok(Set::listed(values.collect::<Result<_>>()?))
+                let values = values.collect::<Result<BTreeSet<_>>>()?;
+                if self.is_link(&member.expr) && values.iter().any(|&key| as_handset(key) != key) {
+                    let handsets = Set::listed(values.iter().copied().map(as_handset).collect());
+                    let is_handset = self.is_member(member.expr.clone(), handsets);
+                    return Ok(by_kind_of_link(is_handset, self.is_member(member.expr, Set::listed(values))));
+                }
+                Ok(self.is_member(member.expr, Set::listed(values)))
             }
             ast::InTarget::Subquery(query) => {
-                let plan = self.planner.query(query)?;
+                let mut plan = self.planner.query(query, true)?;
                 let [column] = plan.columns() else { return invalid("a subquery must select exactly one column") };
-                check_comparable(column.shown_as, member)?;
-                Ok(Set::selected(plan))
+                check_comparable(column.shown_as, member.shown_as)?;
+                if as_written(tree).is_some() {
+                    member = self.comparable(tree, column.shown_as, Comparison::Equality)?;
+                }
+                if [column.shown_as, member.shown_as].contains(&Type::Fraction) {
+                    fractions::make_ratio(&mut member.expr);
+                    fractions::make_ratio(&mut plan.pipeline.output.columns[0]);
+                }
+                Ok(self.is_member(member.expr, Set::selected(plan)))
             }
             _ => invalid("IN takes a list or a subquery, in parentheses"),
         }
+    }
+
+    pub(crate) fn is_member(&mut self, member: Expr, set: Set) -> Expr {
+        Expr::In(Box::new(member), position_or_push(&mut self.sets, set))
     }
 
     fn function(&mut self, function: &ast::Function) -> Result<Typed> {
@@ -283,7 +339,7 @@ impl<'a> Binder<'a> {
         }
         if name == "count" && !is_distinct && matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)])
         {
-            return Ok(self.aggregate(Aggregate::Count, Type::Unsigned));
+            return Ok(self.aggregate(Aggregate::Count, Type::Count));
         }
         let arguments = list.args.iter().map(|argument| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(argument),
@@ -298,18 +354,19 @@ impl<'a> Binder<'a> {
                 Ok(Typed::number(links::key(text.as_bytes()).into()))
             }
             ("starts_with", [number, prefix]) if let Some(prefix) = text(prefix) => self.starts_with(number, prefix),
+            ("coalesce", operands @ [_, ..]) => coalesce(self, operands),
             ("count" | "sum" | "min" | "max" | "avg", [operand]) => self.aggregate_of(&name, is_distinct, operand),
             _ => misused(&name),
         }
     }
 
     fn starts_with(&mut self, number: &ast::Expr, digits: &str) -> Result<Typed> {
-        let number = self.number(number)?;
+        let number = self.whole_number(number)?;
         let prefix = digits.parse::<Value>().ok().filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit()));
         let expr = match prefix {
             None => return misused("starts_with"),
             Some(_) if digits.starts_with('0') => {
-                return invalid(format!("no number begins with 0, as '{digits}' does; begin with the country's code"));
+                return begins_with_zero(digits);
             }
             Some(prefix) => Expr::StartsWith(Box::new(number), prefix),
         };
@@ -319,27 +376,49 @@ impl<'a> Binder<'a> {
     fn aggregate_of(&mut self, name: &str, is_distinct: bool, operand: &ast::Expr) -> Result<Typed> {
         // The operand reads the table's rows, in which no alias hides a column.
         let keys = self.keys.take();
-        let Typed { expr, shown_as } = self.bind(operand)?;
+        let operand = self.bind(operand)?;
         self.keys = keys;
-        refuse_aggregates(&expr, "another aggregate")?;
-        Ok(match (name, shown_as) {
-            ("count", _) if is_distinct => self.aggregate(Aggregate::CountDistinct(expr), Type::Unsigned),
-            ("count", _) => self.count_values(expr),
-            ("min", _) => self.aggregate(Aggregate::Min(expr), shown_as),
-            ("max", _) => self.aggregate(Aggregate::Max(expr), shown_as),
-            (_, Type::Kind(names)) => return not_a_kind(names),
-            ("sum", _) => self.aggregate(Aggregate::Sum(expr), Type::Integer),
+        refuse_aggregates(&operand.expr, "another aggregate")?;
+        let shown_as = operand.shown_as;
+        match name {
+            "count" if is_distinct => return Ok(self.aggregate(Aggregate::CountDistinct(operand.expr), Type::Count)),
+            "count" => return Ok(self.count_values(operand.expr)),
+            "sum" | "avg" => check_comparable(shown_as, Type::Integer)?,
+            _ => {}
+        }
+        let (expr, denominator) = fractions::over_a_constant(operand, name)?;
+        let whole = match name {
+            "min" => self.extreme(Aggregate::Min, expr, shown_as),
+            "max" => self.extreme(Aggregate::Max, expr, shown_as),
+            "sum" => self.aggregate(Aggregate::Sum(expr), Type::Integer),
             _ => {
                 let sum = self.aggregate(Aggregate::Sum(expr.clone()), Type::Integer);
-                Typed::new(Expr::binary(Operator::Divide, sum.expr, self.count_values(expr).expr), Type::Integer)
+                return Ok(fractions::average(sum.expr, self.count_values(expr).expr, denominator));
             }
-        })
+        };
+        Ok(if shown_as == Type::Fraction { fractions::ratio(whole.expr, Expr::Constant(denominator)) } else { whole })
+    }
+
+    /// The least or greatest of some rounded times is a rounded time too.
+    fn extreme(&mut self, of: fn(Expr) -> Aggregate, operand: Expr, shown_as: Type) -> Typed {
+        match operand {
+            Expr::Within(bounds) if self.table.is_some_and(|(table, _)| !table.has_results()) => {
+                let [time, _] = *bounds;
+                let extreme = self.aggregate(of(time), shown_as).expr;
+                Typed::new(self.planner.catalog.rounded(extreme), shown_as)
+            }
+            _ => self.aggregate(of(operand), shown_as),
+        }
     }
 
     /// Counts the rows in which an expression is not null. A plain column never is.
     fn count_values(&mut self, expr: Expr) -> Typed {
-        let aggregate = if let Expr::Column(_) = expr { Aggregate::Count } else { Aggregate::CountValues(expr) };
-        self.aggregate(aggregate, Type::Unsigned)
+        let aggregate = match expr {
+            Expr::Column(_) => Aggregate::Count,
+            Expr::Within(bounds) => return self.count_values(bounds[0].clone()),
+            _ => Aggregate::CountValues(expr),
+        };
+        self.aggregate(aggregate, Type::Count)
     }
 
     fn aggregate(&mut self, aggregate: Aggregate, shown_as: Type) -> Typed {
@@ -365,9 +444,12 @@ pub(crate) fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usiz
 fn literal_value(literal: &ast::Value) -> Result<Typed> {
     match literal {
         ast::Value::Number(digits, false) if let Ok(value) = digits.parse() => Ok(Typed::number(value)),
-        ast::Value::Number(..) => invalid(format!("{literal} is not supported: numbers are whole, and fit 128 bits")),
+        ast::Value::Number(digits, false) if let Some(fraction) = fractions::decimal(digits) => Ok(fraction),
+        ast::Value::Number(..) => invalid(format!(
+            "{literal} is not supported: a number fits 128 bits, with up to 9 decimals and no exponent"
+        )),
         ast::Value::Boolean(value) => Ok(Typed::condition(Expr::Constant((*value).into()), false)),
-        ast::Value::Null => invalid("NULL is supported only in IS NULL and IS NOT NULL"),
+        ast::Value::Null => invalid("NULL is supported only in IS NULL, IS NOT NULL, CASE and COALESCE"),
         _ => invalid(format!(
             "the text {literal} is not a value here; write a time in Unix seconds, \
              a handset or cell as key({literal}), and a number without quotes"
@@ -384,11 +466,25 @@ fn refuse_chain(left: &ast::Expr, left_type: Type, right_type: Type) -> Result<(
     Ok(())
 }
 
-fn check_comparable(left: Type, right: Type) -> Result<()> {
+pub(crate) fn check_comparable(left: Type, right: Type) -> Result<()> {
     match (left, right) {
         (Type::Kind(names), _) | (_, Type::Kind(names)) if left != right => not_a_kind(names),
+        (Type::Text, _) | (_, Type::Text) if left != right => invalid("text is not a number, and goes only with text"),
         _ => Ok(()),
     }
+}
+
+pub(crate) fn begins_with_zero<T>(digits: &str) -> Result<T> {
+    invalid(format!("no number begins with 0, as '{digits}' does; begin with the country's code"))
+}
+
+/// The one form in which a handset is kept, however it is written.
+fn as_handset(key: Value) -> Value {
+    u64::try_from(key).map_or(key, |key| Fields::handset(key).into())
+}
+
+fn by_kind_of_link(of_handset: Expr, of_cell: Expr) -> Expr {
+    Expr::Case(vec![Expr::Column(link_columns::KIND), of_handset, of_cell])
 }
 
 fn not_a_kind<T>(names: &[&str]) -> Result<T> {
@@ -400,10 +496,11 @@ fn misused<T>(function: &str) -> Result<T> {
         "count" => "count(*) or count(DISTINCT value)".into(),
         "sum" | "min" | "max" | "avg" => format!("{function}(value)"),
         "starts_with" => "starts_with(number, 'digits')".into(),
+        "coalesce" => "coalesce(value, ...)".into(),
         "key" => "key('text')".into(),
         "stream_time" => "stream_time()".into(),
         _ => {
-            let known = "count, sum, min, max, avg, starts_with, key and stream_time";
+            let known = "count, sum, min, max, avg, coalesce, starts_with, key and stream_time";
             return invalid(format!("there is no function {function}; there are {known}"));
         }
     };

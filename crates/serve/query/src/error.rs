@@ -23,6 +23,9 @@ pub enum QueryError {
         /// What one query may take.
         mebibytes_max: usize,
     },
+    /// The answer depends on times or calls that the cluster has not kept.
+    #[error("{0}")]
+    NotKept(String),
     /// A condition is sound SQL, but no feed of alerts could follow it.
     #[error("{0}")]
     Unwatchable(String),

@@ -14,6 +14,7 @@ use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScannedTable};
 use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeline, ROWS_MAX, Value};
 
 use crate::access::{can_read_callees, named_ids, prefers_callees, simplify_counts_of_edges};
+use crate::doubts::{Doubt, Probe};
 use crate::error::{QueryError, Result, invalid};
 use crate::memory::{Charge, Memory};
 use crate::plan::{Plan, Set, Source};
@@ -32,11 +33,23 @@ const REQUEST_BYTES_MAX: usize = 64 << 20;
 /// What the workers make of their rows, in no order. After an error the rest are missing.
 type Partials = BoxStream<'static, Result<Partial>>;
 
-/// The cells of a query's answer, row after row.
-pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture<'a, Result<Vec<Value>>> {
+/// A query's answer.
+#[derive(Debug)]
+pub struct Answer<Cells = Vec<Value>> {
+    /// Row after row.
+    pub cells: Cells,
+    /// False if it may depend on what a cap has left out.
+    pub is_complete: bool,
+}
+
+/// Pages of whole rows.
+type Pages = BoxStream<'static, Result<Vec<Value>>>;
+
+/// Answers a query.
+pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture<'a, Result<Answer>> {
     let answering = async move {
-        let (run, _sets) = Run::new(plan, pin, memory, WORKERS_AT_ONCE).await?;
-        let mut outcome = run.merge(run.partials(plan.source, memory).await?).await;
+        let Answer { cells: (run, _sets), is_complete } = Run::new(plan, pin, memory, WORKERS_AT_ONCE).await?;
+        let mut outcome = run.merge(run.partials().await?).await;
         // Groups by one end that are too many to merge can still be finished at the owners of that end.
         if plan.source == Source::Table(Table::Edges) && outcome.as_ref().is_err_and(is_too_large) {
             let has_read_callees = prefers_callees(&run.pipeline);
@@ -46,45 +59,59 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture
                 outcome = run.merge(run.scan(ScannedTable::EdgesByCallee).await?).await;
             }
         }
-        let mut cells = outcome?;
-        let mut columns = (0..run.pipeline.output.columns.len()).cycle();
-        cells.retain(|_| columns.next().is_some_and(|column| column < plan.columns().len()));
-        Ok(cells)
+        let (mut cells, width) = (outcome?, run.pipeline.output.columns.len());
+        let mut places = 0..;
+        cells
+            .retain(|_| places.next().is_some_and(|at| at / width >= plan.offset && at % width < plan.columns().len()));
+        Ok(Answer { cells, is_complete })
     };
     answering.boxed()
 }
 
-/// The same in pages of whole rows, in no order and with no bound on their number. Only its subqueries and its walk need
+/// The same in no order, and with no bound on the number of rows. Only its subqueries, its walk and its probes need
 /// the `memory`, so a slow client keeps no other query waiting.
-pub async fn stream(plan: &Plan, pin: &Pin, memory: Memory) -> Result<BoxStream<'static, Result<Vec<Value>>>> {
+pub async fn stream(plan: &Plan, pin: &Pin, memory: Memory) -> Result<Answer<Pages>> {
     let Pipeline { grouping, output, .. } = &plan.pipeline;
-    if grouping.is_some() || output.is_distinct || !output.order.is_empty() || output.limit.is_some() {
-        return invalid("a streamed query cannot have aggregates, GROUP BY, DISTINCT, ORDER BY or LIMIT");
+    if grouping.is_some() || output.is_distinct || !output.order.is_empty() || output.limit.is_some() || plan.offset > 0
+    {
+        return invalid("a streamed query cannot have aggregates, GROUP BY, DISTINCT, ORDER BY, LIMIT or OFFSET");
     }
-    let (run, _sets) = Run::new(plan, pin, &memory, STREAMING_WORKERS_AT_ONCE).await?;
+    let Answer { cells: (run, _sets), is_complete } = Run::new(plan, pin, &memory, STREAMING_WORKERS_AT_ONCE).await?;
     let run = Run { memory: Memory::new(async {}), ..run };
     run.memory.become_large().await;
-    Ok(run.partials(plan.source, &memory).await?.map_ok(Partial::into_cells).boxed())
+    Ok(Answer { cells: run.partials().await?.map_ok(Partial::into_cells).boxed(), is_complete })
 }
 
-/// A pipeline whose subqueries have been answered, and the superstep that it reads.
+/// Whether a query's answer would be complete, without fetching it.
+pub async fn is_complete(plan: &Plan, pin: &Pin, memory: &Memory) -> Result<bool> {
+    Ok(Run::new(plan, pin, memory, WORKERS_AT_ONCE).await?.is_complete)
+}
+
+/// A pipeline whose subqueries have been answered, and the rows that it reads.
 #[derive(Clone)]
 struct Run {
     pin: Pin,
+    table: Table,
+    /// What a walk has found.
+    reached: Arc<[Reached]>,
     pipeline: Arc<Pipeline>,
     memory: Memory,
     workers_at_once: usize,
 }
 
 impl Run {
-    /// It comes with the charge for its sets.
-    async fn new(plan: &Plan, pin: &Pin, memory: &Memory, workers_max: usize) -> Result<(Self, Charge)> {
-        let (mut pipeline, mut charge) = (plan.pipeline.clone(), memory.charge());
+    /// It comes with the charge for its sets, once the plan's probes have found no reason to refuse it.
+    async fn new(plan: &Plan, pin: &Pin, memory: &Memory, workers_max: usize) -> Result<Answer<(Self, Charge)>> {
+        let (mut pipeline, mut charge, mut is_complete) = (plan.pipeline.clone(), memory.charge(), true);
         let mut workers_at_once = workers_max.min(pin.ranks().len());
         for set in &plan.sets {
             pipeline.sets.push(match set {
                 Set::Listed(values) => values.clone(),
-                Set::Selected(subquery) => values_of(subquery, pin, memory).await?,
+                Set::Selected(subquery) => {
+                    let values = values_of(subquery, pin, memory).await?;
+                    is_complete &= values.is_complete;
+                    values.cells
+                }
             });
             let values: usize = pipeline.sets.iter().map(Vec::len).sum();
             if values > SET_VALUES_MAX {
@@ -92,12 +119,43 @@ impl Run {
             }
             let bytes = values * size_of::<Value>();
             workers_at_once = workers_at_once.min(REQUEST_BYTES_MAX / bytes.max(1));
-            charge.set(bytes * (1 + workers_at_once)).await?;
+            charge.set(bytes * (1 + usize::from(!plan.probes.is_empty()) + workers_at_once)).await?;
         }
-        if plan.source == Source::Table(Table::Edges) {
+        let (table, reached) = match plan.source {
+            Source::Table(table) => (table, Vec::new()),
+            Source::Walk(walk) => {
+                let found = walk.run(pin, memory).await?;
+                is_complete &= found.is_complete;
+                (Table::Reached, found.rows)
+            }
+        };
+        if table == Table::Edges {
             simplify_counts_of_edges(&mut pipeline);
         }
-        Ok((Self { pin: pin.clone(), pipeline: Arc::new(pipeline), memory: memory.clone(), workers_at_once }, charge))
+        let (pin, memory) = (pin.clone(), memory.clone());
+        let run = Self { pin, table, reached: reached.into(), pipeline: Arc::new(pipeline), memory, workers_at_once };
+        for probe in &plan.probes {
+            match &probe.doubt {
+                Doubt::Refusal(why) if run.finds(probe).await? => return Err(QueryError::NotKept(why.clone())),
+                Doubt::Refusal(_) => {}
+                Doubt::Cap => is_complete = is_complete && !run.finds(probe).await?,
+            }
+        }
+        Ok(Answer { cells: (run, charge), is_complete })
+    }
+
+    /// Whether a probe has any row.
+    async fn finds(&self, probe: &Probe) -> Result<bool> {
+        let pipeline = Arc::new(Pipeline { sets: self.pipeline.sets.clone(), ..probe.pipeline.clone() });
+        let run = Self { pipeline, ..self.clone() };
+        let partials = match probe.omissions {
+            Some(table) => run.scan(table).await?,
+            None => run.partials().await?,
+        };
+        match run.pipeline.grouping {
+            Some(_) => Ok(!run.merge(partials).await?.is_empty()),
+            None => partials.try_any(|partial| std::future::ready(partial.size() > 0)).await,
+        }
     }
 
     async fn merge(&self, mut partials: Partials) -> Result<Vec<Value>> {
@@ -119,21 +177,17 @@ impl Run {
         Ok(execution.into_answer()?)
     }
 
-    async fn partials(&self, source: Source, memory: &Memory) -> Result<Partials> {
-        match source {
-            Source::Walk(walk) => Ok(self.look_up(walk.run(&self.pin, memory).await?)),
-            Source::Table(Table::Subscribers | Table::Reached) => {
-                Ok(match named_ids(&self.pipeline, [ResultColumn::Id.number()]) {
-                    Some([ids]) => self.look_up(ids.into_iter().map(|id| Reached { id, hops: 0 }).collect()),
-                    None => self.scan_all(ScannedTable::Subscribers),
-                })
-            }
-            Source::Table(Table::Edges) if prefers_callees(&self.pipeline) => {
-                self.scan(ScannedTable::EdgesByCallee).await
-            }
-            Source::Table(Table::Edges) => self.edges_by_caller().await,
-            Source::Table(Table::Calls) => self.scan(ScannedTable::Calls).await,
-            Source::Table(Table::Links) => self.scan(ScannedTable::Links).await,
+    async fn partials(&self) -> Result<Partials> {
+        match self.table {
+            Table::Reached => Ok(self.look_up(self.reached.to_vec())),
+            Table::Subscribers => Ok(match named_ids(&self.pipeline, [ResultColumn::Id.number()]) {
+                Some([ids]) => self.look_up(ids.into_iter().map(|id| Reached { id, hops: 0 }).collect()),
+                None => self.scan_all(ScannedTable::Subscribers),
+            }),
+            Table::Edges if prefers_callees(&self.pipeline) => self.scan(ScannedTable::EdgesByCallee).await,
+            Table::Edges => self.edges_by_caller().await,
+            Table::Calls => self.scan(ScannedTable::Calls).await,
+            Table::Links => self.scan(ScannedTable::Links).await,
         }
     }
 
@@ -181,7 +235,7 @@ impl Run {
         }
         // An activity may outlive its vertex, and then no result names its owner.
         let is_any_missing = by_owner.values().map(Vec::len).sum::<usize>() < ids.len();
-        if is_any_missing && matches!(table, ScannedTable::Calls | ScannedTable::Links) {
+        if is_any_missing && !matches!(table, ScannedTable::EdgesByCaller | ScannedTable::EdgesByCallee) {
             let ids = Arc::<[VertexId]>::from(ids);
             return Ok(self.ask(table, self.pin.ranks().into_iter().map(|rank| (rank, Some(ids.clone()))).collect()));
         }
@@ -264,9 +318,9 @@ async fn give_way() {
 }
 
 /// A subquery's values, sorted.
-async fn values_of(subquery: &Plan, pin: &Pin, memory: &Memory) -> Result<Vec<Value>> {
+async fn values_of(subquery: &Plan, pin: &Pin, memory: &Memory) -> Result<Answer> {
     match answer(subquery, pin, memory).await {
-        Ok(values) => Ok(Vec::from_iter(BTreeSet::from_iter(values))),
+        Ok(values) => Ok(Answer { cells: Vec::from_iter(BTreeSet::from_iter(values.cells)), ..values }),
         Err(QueryError::OverBudget(OverBudget::Rows)) => {
             Err(QueryError::TooLarge(format!("a subquery has over {ROWS_MAX} values; add a condition or a LIMIT")))
         }

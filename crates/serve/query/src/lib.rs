@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `syntax`, `dialect` | From text to a tree, within limits on length, depth and work |
 //! | `tables`, `literal`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
+//! | `choices`, `fractions` | `CASE`, `COALESCE` and `LIKE`; exact arithmetic on averages and decimals |
+//! | `doubts` | The scans that tell whether an answer depends on what the cluster has not kept |
 //! | `access` | Which vertices, and which end of the edges, a plan has to read |
 //! | `execute`, `walk`, `memory` | Asking the workers, and merging what they send within a budget of bytes |
 //! | `rule` | The same expressions as the conditions of alerts |
@@ -23,9 +25,12 @@
 
 mod access;
 mod bind;
+mod choices;
 mod dialect;
+mod doubts;
 mod error;
 mod execute;
+mod fractions;
 mod literal;
 mod memory;
 mod plan;
@@ -36,10 +41,10 @@ mod tables;
 mod tests;
 mod walk;
 
-pub use tidewater_scan::{NULL, Value};
+pub use tidewater_scan::{NULL, Value, as_float};
 
 pub use self::error::QueryError;
-pub use self::execute::{answer, stream};
+pub use self::execute::{Answer, answer, is_complete, stream};
 pub use self::memory::{Charge, Memory};
 pub use self::plan::{Column, Plan};
 pub use self::rule::plan_rule;

@@ -3,19 +3,21 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem};
 use tidewater_frontend::Pin;
-use tidewater_model::VertexId;
+use tidewater_model::{Time, VertexId};
 use tidewater_protocol::results::ResultColumn;
 use tidewater_records::Numbering;
-use tidewater_scan::{Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Value};
+use tidewater_scan::{Aggregate, Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Value};
 
 use crate::bind::{Binder, FIRST_AGGREGATE, Typed, position_or_push, refuse_aggregates};
+use crate::doubts::{self, Probe, Select};
 use crate::error::{Result, invalid};
 use crate::literal::{Comparison, subscriber};
-use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, too_deep};
-use crate::tables::{Catalog, Table, Type};
+use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, quoted_texts, too_deep};
+use crate::tables::{CALL_KINDS, Catalog, LINK_KINDS, Table, Type};
 use crate::walk::{LOOKUP_IDS_MAX, Walk};
 
 /// The most columns of an answer or of a group. With [`ROWS_MAX`], it bounds a query's memory.
@@ -24,6 +26,8 @@ const COLUMNS_MAX: usize = 64;
 const TERMS_MAX: usize = 2 * SQL_BYTES_MAX;
 /// A column is named after its expression if that has at most this many terms. Printing a tree is recursive.
 const NAMING_TERMS_MAX: usize = 16;
+/// The longest text that an answer may have, in each of any number of rows.
+const TEXT_BYTES_MAX: usize = 64;
 
 /// A query that is ready to be answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +36,13 @@ pub struct Plan {
     /// It lacks its sets. Its output may go on beyond `columns`, with values that only order the rows.
     pub(crate) pipeline: Pipeline,
     pub(crate) sets: Vec<Set>,
+    /// So many of the pipeline's first rows are skipped.
+    pub(crate) offset: usize,
+    pub(crate) probes: Vec<Probe>,
     columns: Vec<Column>,
+    /// Only the whole statement has them.
+    texts: Arc<[String]>,
+    time_resolution: Option<Time>,
     /// The digits that the whole statement takes for ids, though they are national numbers too.
     doubtful_ids: Vec<VertexId>,
 }
@@ -61,6 +71,8 @@ pub(crate) enum Set {
 /// What the `SELECT`s of one query share.
 pub(crate) struct Planner<'a> {
     pub(crate) catalog: &'a Catalog,
+    /// Every text that a value could stand for, in order.
+    texts: Arc<[String]>,
     depth: Cell<usize>,
     terms: Cell<usize>,
     programs_read: RefCell<BTreeSet<usize>>,
@@ -86,12 +98,22 @@ impl Plan {
     /// Plans a query. One that reads a program which has not converged gets one more column, `converged`, which is false.
     pub async fn new(sql: &str, catalog: &Catalog) -> Result<Self> {
         let (sql, catalog) = (sql.to_owned(), catalog.clone());
-        on_large_stack(move || Planner::new(&catalog).statement(&*parse_query(&sql)?)).await
+        on_large_stack(move || Planner::new(&catalog, &sql).statement(&*parse_query(&sql)?)).await
     }
 
     /// The columns of its answer.
     pub fn columns(&self) -> &[Column] {
         &self.columns
+    }
+
+    /// What the values of its columns of [text](Type::Text) stand for.
+    pub fn texts(&self) -> &Arc<[String]> {
+        &self.texts
+    }
+
+    /// If its answer shows times that are rounded down, the seconds by which they may be early.
+    pub fn time_resolution(&self) -> Option<Time> {
+        self.time_resolution
     }
 }
 
@@ -103,7 +125,7 @@ impl Set {
     /// A value that is selected twice counts once against the budget, unless that would change what a limit keeps.
     pub(crate) fn selected(mut plan: Plan) -> Self {
         let output = &mut plan.pipeline.output;
-        if output.limit.is_none() {
+        if output.limit.is_none() && plan.offset == 0 {
             *output = Output { columns: output.columns[..1].to_vec(), is_distinct: true, ..Output::default() };
         }
         Self::Selected(Box::new(plan))
@@ -111,9 +133,12 @@ impl Set {
 }
 
 impl<'a> Planner<'a> {
-    pub(crate) fn new(catalog: &'a Catalog) -> Self {
+    pub(crate) fn new(catalog: &'a Catalog, sql: &str) -> Self {
+        let kinds = CALL_KINDS.iter().chain(LINK_KINDS).map(|&kind| kind.into());
+        let texts = quoted_texts(sql).filter(|text| text.len() <= TEXT_BYTES_MAX).chain(kinds);
         Self {
             catalog,
+            texts: BTreeSet::from_iter(texts).into_iter().collect(),
             depth: Cell::new(0),
             terms: Cell::new(0),
             programs_read: RefCell::default(),
@@ -143,6 +168,18 @@ impl<'a> Planner<'a> {
         self.spend(typed.expr.terms()).map(|()| typed.clone())
     }
 
+    /// One of the statement's texts as a value.
+    pub(crate) fn text(&self, text: &str) -> Result<Typed> {
+        match self.texts.binary_search_by(|known| known.as_str().cmp(text)) {
+            Ok(position) => Ok(Typed::new(Expr::Constant(position as Value), Type::Text)),
+            Err(_) => invalid(format!("a text that is used as a value may have at most {TEXT_BYTES_MAX} bytes")),
+        }
+    }
+
+    pub(crate) fn texts(&self) -> &[String] {
+        &self.texts
+    }
+
     pub(crate) fn note_result_column(&self, number: usize) {
         if let ResultColumn::Published { program, .. } = ResultColumn::numbered(number) {
             self.programs_read.borrow_mut().insert(program);
@@ -156,7 +193,8 @@ impl<'a> Planner<'a> {
     }
 
     pub(crate) fn statement(self, query: &ast::Query) -> Result<Plan> {
-        let mut plan = self.query(query)?;
+        let mut plan = self.query(query, false)?;
+        plan.texts = self.texts;
         plan.doubtful_ids.extend(self.doubtful_ids.take());
         if self.programs_read.take().into_iter().any(|program| !self.catalog.programs[program].has_converged) {
             let Output { columns, order, .. } = &mut plan.pipeline.output;
@@ -167,7 +205,7 @@ impl<'a> Planner<'a> {
         Ok(plan)
     }
 
-    pub(crate) fn query(&self, query: &ast::Query) -> Result<Plan> {
+    pub(crate) fn query(&self, query: &ast::Query, is_subquery: bool) -> Result<Plan> {
         let ast::SetExpr::Select(select) = &*query.body else {
             return invalid("a query is one SELECT, with no parentheses around it");
         };
@@ -197,16 +235,36 @@ impl<'a> Planner<'a> {
         if columns.len().max(keys.len() + binder.aggregates.len()) > COLUMNS_MAX {
             return invalid(format!("a query may have at most {COLUMNS_MAX} columns, and as many keys and aggregates"));
         }
+        let (limit, offset) = self.limit(query.limit_clause.as_ref())?;
+        let operands = binder.aggregates.iter().filter_map(Aggregate::operand);
+        let written = Vec::from_iter(filter.iter().chain(&keys).chain(operands).chain(&having).chain(&columns));
+        if table.has_results() {
+            written.iter().try_for_each(|expr| doubts::refuse_beyond_caps(self.catalog, expr, &binder.sets, false))?;
+        }
+        let spans = if table == Table::Calls {
+            doubts::spans(&written, &filter, &keys, &binder.aggregates)
+        } else {
+            Vec::new()
+        };
         let mut grouping = None;
         if is_grouped(&binder) {
             columns.iter_mut().chain(&mut having).try_for_each(|expr| self.read_from_groups(expr, &keys, table))?;
             grouping = Some(Grouping { keys, aggregates: binder.aggregates, having });
         }
-        let output = Output { columns, is_distinct, order, limit: self.limit(query.limit_clause.as_ref())? };
+        let output = Output { columns, is_distinct, order, limit };
+        let mut pipeline = Pipeline { filter, grouping, output, sets: Vec::new() };
+        let shown = if is_subquery { 0 } else { selected.len() };
+        let probes = Select { catalog: self.catalog, table, pipeline: &pipeline, shown, offset, spans }.probes();
+        doubts::drop_bounds(&mut pipeline);
+        let shows_rounded_times = !table.has_results() && selected.iter().any(|it| matches!(it.expr, Expr::Within(_)));
         Ok(Plan {
             source,
-            pipeline: Pipeline { filter, grouping, output, sets: Vec::new() },
+            pipeline,
             sets: binder.sets,
+            offset,
+            probes,
+            texts: Arc::default(),
+            time_resolution: shows_rounded_times.then(|| self.catalog.time_resolution()),
             doubtful_ids: Vec::new(),
             columns: names.into_iter().zip(selected).map(|(name, it)| Column { name, shown_as: it.shown_as }).collect(),
         })
@@ -281,7 +339,7 @@ impl<'a> Planner<'a> {
     }
 
     fn constant(&self, tree: &ast::Expr, name: &str, range: RangeInclusive<u64>) -> Result<u64> {
-        match Binder::new(self, None).number(tree)? {
+        match Binder::new(self, None).whole_number(tree)? {
             Expr::Constant(value)
                 if let Ok(value) = u64::try_from(value)
                     && range.contains(&value) =>
@@ -354,17 +412,20 @@ impl<'a> Planner<'a> {
         keys.collect()
     }
 
-    /// Any limit over the budget acts as one that is just over it: an answer that reaches it is refused.
-    fn limit(&self, clause: Option<&ast::LimitClause>) -> Result<Option<usize>> {
-        let tree = match clause {
-            None => None,
-            Some(ast::LimitClause::LimitOffset { limit, offset: None, limit_by }) if limit_by.is_empty() => {
-                limit.as_ref()
+    /// How many rows are needed, and how many of those are skipped. Any limit over the budget acts as one that is just
+    /// over it: an answer that reaches it is refused.
+    fn limit(&self, clause: Option<&ast::LimitClause>) -> Result<(Option<usize>, usize)> {
+        let (limit, offset) = match clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
             }
             Some(_) => return invalid("LIMIT takes one number"),
         };
-        let limit = tree.map(|tree| self.constant(tree, "LIMIT", 0..=u64::MAX)).transpose()?;
-        Ok(limit.map(|limit| limit.min(ROWS_MAX as u64 + 1) as usize))
+        let rows = |tree, name| Ok(self.constant(tree, name, 0..=u64::MAX)?.min(ROWS_MAX as u64 + 1) as usize);
+        let offset = offset.map_or(Ok(0), |tree| rows(tree, "OFFSET"))?;
+        let limit = limit.map(|tree| -> Result<usize> { rows(tree, "LIMIT") }).transpose()?;
+        Ok((limit.map(|limit| (offset + limit).min(ROWS_MAX + 1)), offset))
     }
 
     /// Rewrites an expression over the table's rows and aggregates as one over the groups' rows.

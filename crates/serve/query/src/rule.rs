@@ -5,6 +5,7 @@ use tidewater_protocol::results::{ResultColumn, Rule};
 use tidewater_scan::{Batch, Expr};
 
 use crate::bind::{Binder, refuse_aggregates};
+use crate::doubts::{as_kept, refuse_beyond_caps};
 use crate::error::{QueryError, Result};
 use crate::plan::{Planner, Set};
 use crate::syntax::{on_large_stack, parse_condition};
@@ -17,11 +18,13 @@ pub async fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
 }
 
 pub(crate) fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
-    let planner = Planner::new(catalog);
+    let planner = Planner::new(catalog, text);
     let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
     // As in a `WHERE`, a row for which the condition is null does not match.
     let mut condition = Expr::Is(Box::new(binder.condition(&parse_condition(text)?)?), 1);
     refuse_aggregates(&condition, "a rule")?;
+    refuse_beyond_caps(catalog, &condition, &binder.sets, true)?;
+    condition.replace(&as_kept);
     let sets = binder.sets.into_iter().map(|set| match set {
         Set::Listed(values) => Ok(values),
         Set::Selected(_) => unwatchable("a rule cannot have a subquery"),

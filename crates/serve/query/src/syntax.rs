@@ -22,11 +22,23 @@ pub(crate) const DEPTH_MAX: usize = 64;
 /// The longest such query needs about a tenth of this, and only what is used takes memory.
 const STACK_BYTES: usize = 64 << 20;
 
-const KEYWORDS: &str =
-    "SELECT DISTINCT ALL AS FROM WHERE GROUP BY HAVING ORDER ASC DESC LIMIT AND OR NOT BETWEEN IN IS NULL TRUE FALSE";
+const KEYWORDS: &str = "SELECT DISTINCT ALL AS FROM WHERE GROUP BY HAVING ORDER ASC DESC LIMIT OFFSET AND OR NOT BETWEEN IN \
+                        IS NULL TRUE FALSE CASE WHEN THEN ELSE END LIKE";
 /// These are refused by name. As names of columns or aliases, they would get a puzzling error or none.
-const UNSUPPORTED: &str = "JOIN UNION INTERSECT EXCEPT WITH OFFSET FETCH OVER FILTER CASE CAST LIKE ILIKE EXISTS \
-                           INTERVAL NULLS INTO INSERT UPDATE DELETE CREATE DROP ALTER";
+const UNSUPPORTED: &str = "JOIN UNION INTERSECT EXCEPT WITH INTO INSERT UPDATE DELETE CREATE DROP ALTER";
+/// The same for parts of a `SELECT`, each with what to write in its place.
+const REPLACED: [(&str, &str); 10] = [
+    ("FETCH", "write LIMIT"),
+    ("OVER", "there are no window functions"),
+    ("FILTER", "put a CASE within the aggregate"),
+    ("CAST", "multiply by 1.0 for a fraction"),
+    ("ILIKE", "write LIKE"),
+    ("EXISTS", "write IN and a subquery"),
+    ("INTERVAL", "times are Unix seconds"),
+    ("NULLS", "nulls come last"),
+    ("ISNULL", "write IS NULL"),
+    ("NOTNULL", "write IS NOT NULL"),
+];
 
 /// Refuses a query that is too long.
 pub fn check_length(sql: &str) -> Result<()> {
@@ -52,6 +64,12 @@ pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
 /// The same for what may follow a `WHERE`.
 pub(crate) fn parse_condition(sql: &str) -> Result<ast::Expr> {
     parse(sql, |parser| parser.parse_expr())
+}
+
+/// All that a statement has in single quotes.
+pub(crate) fn quoted_texts(sql: &str) -> impl Iterator<Item = String> {
+    let tokens = if sql.contains('\'') { tokens(sql).unwrap_or_default() } else { Vec::new() };
+    tokens.into_iter().filter_map(|it| if let Token::SingleQuotedString(text) = it.token { Some(text) } else { None })
 }
 
 /// Does work on a thread of its own, which leaves the caller's free to serve others, and to give the work up.
@@ -92,6 +110,9 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
                 let find_in = |list: &'static str| list.split(' ').find(|it| it.eq_ignore_ascii_case(&word.value));
                 if let Some(keyword) = find_in(UNSUPPORTED) {
                     return invalid(format!("{keyword} is not supported: a query is one SELECT from one table"));
+                }
+                if let Some((keyword, advice)) = REPLACED.iter().find(|it| it.0.eq_ignore_ascii_case(&word.value)) {
+                    return invalid(format!("{keyword} is not supported: {advice}"));
                 }
                 if find_in(KEYWORDS).is_none() {
                     word.keyword = Keyword::NoKeyword;

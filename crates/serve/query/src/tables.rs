@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use tidewater_cluster::control::Control;
 use tidewater_frontend::{Pin, ReadError, ensure_on};
-use tidewater_model::{Time, VertexId};
-use tidewater_programs::{ABSENT, Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
+use tidewater_model::{Time, VertexId, Window};
+use tidewater_programs::{ABSENT, Cap, Column, Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
 use tidewater_protocol::results::{Layout, ResultColumn, Stamp, edge_columns};
 use tidewater_records::Numbering;
-use tidewater_scan::Expr;
+use tidewater_scan::{Expr, Operator, Value};
 
 use crate::error::{Result, invalid};
 
@@ -17,14 +17,37 @@ use crate::error::{Result, invalid};
 pub enum Type {
     /// 1 or 0. It may be used as a number.
     Boolean,
-    /// A number that fits a `u64`.
+    /// A count, a time or another number that fits an `i64`.
+    Count,
+    /// A number that needs a `u64`, such as a handset's.
     Unsigned,
     /// The same, which is a subscriber's id.
     Id,
-    /// Any number.
+    /// Any whole number.
     Integer,
+    /// An average or another fraction, which [`as_float`](crate::as_float) reads.
+    Fraction,
     /// A position among these names, which are in alphabetical order.
     Kind(&'static [&'static str]),
+    /// The same among the plan's [texts](crate::Plan::texts).
+    Text,
+}
+
+pub(crate) const CALL_KINDS: &[&str] = &["sms", "voice"];
+pub(crate) const LINK_KINDS: &[&str] = &["cell", "imei"];
+
+/// The numbers of some columns of `calls`.
+pub(crate) mod call_columns {
+    pub(crate) const SRC: usize = 0;
+    pub(crate) const TIME: usize = 2;
+    pub(crate) const DURATION: usize = 3;
+}
+
+/// The same for `links`.
+pub(crate) mod link_columns {
+    pub(crate) const KIND: usize = 1;
+    pub(crate) const VALUE: usize = 2;
+    pub(crate) const TIME: usize = 3;
 }
 
 /// What a query's meaning depends on, besides its text.
@@ -33,7 +56,7 @@ pub struct Catalog {
     pub(crate) programs: Vec<Program>,
     /// A rule has none.
     pub(crate) stream_time: Option<Time>,
-    pub(crate) has_window: bool,
+    pub(crate) window: Option<Window>,
     pub(crate) numbering: Numbering,
     /// Digits that are known to be no id in the graph, and so are read as a national number.
     pub(crate) absent_ids: BTreeSet<VertexId>,
@@ -61,10 +84,11 @@ pub(crate) enum Table {
 #[derive(Clone, Debug)]
 pub(crate) struct Field {
     pub(crate) name: String,
+    /// The stored column that it comes from.
     pub(crate) number: usize,
     pub(crate) shown_as: Type,
-    /// The condition under which its stored value stands for nothing.
-    null_when: Option<Expr>,
+    /// One that is rounded or capped is an [`Expr::Within`].
+    pub(crate) value: Expr,
 }
 
 impl Catalog {
@@ -87,14 +111,26 @@ impl Catalog {
         Self {
             programs: layout.schemas.iter().enumerate().map(program).collect(),
             stream_time,
-            has_window: layout.epoch.settings.window.is_some(),
+            window: layout.epoch.settings.window.map(Window::new),
             ..Self::default()
         }
     }
 
+    /// The seconds by which the times of edges and links are rounded down.
+    pub(crate) fn time_resolution(&self) -> Time {
+        self.window.map_or(60, Window::step)
+    }
+
+    /// A time that has been rounded down to this value. No call is later than stream time.
+    pub(crate) fn rounded(&self, time: Expr) -> Expr {
+        let latest = Expr::binary(Operator::Add, time.clone(), Expr::Constant((self.time_resolution() - 1).into()));
+        let now = Expr::Constant(self.stream_time.unwrap_or(Time::MAX).into());
+        Expr::Within(Box::new([time, Expr::binary(Operator::Least, latest, now)]))
+    }
+
     /// What `*` stands for. A program's column has its bare name if that is what the bare name means.
     pub(crate) fn fields(&self, table: Table) -> Vec<Field> {
-        let mut fields = table.fixed_fields();
+        let mut fields = self.fixed_fields(table);
         for (number, program) in self.programs_of(table).filter(|(_, program)| program.state.is_ok()) {
             for column in 0..program.schema.shown_columns().len() {
                 let field = program.field(number, column);
@@ -109,8 +145,11 @@ impl Catalog {
     pub(crate) fn find(&self, table: Table, name: &str) -> Result<Option<Field>> {
         let is_named = |field: &Field| field.name.eq_ignore_ascii_case(name);
         let running = self.programs_of(table).filter(|(_, program)| program.state.is_ok());
-        let qualified = running.flat_map(|(number, program)| program.fields(number).map(|it| program.qualified(it)));
-        if let Some(field) = table.fixed_fields().into_iter().chain(qualified).find(is_named) {
+        let qualified = running.flat_map(|(number, program)| {
+            program.fields(number).chain(program.capped(number)).map(|it| program.qualified(it))
+        });
+        let fixed = self.fixed_fields(table).into_iter().flat_map(Field::with_bounds);
+        if let Some(field) = fixed.chain(qualified).find(is_named) {
             return Ok(Some(field));
         }
         for (number, program) in self.programs_of(table) {
@@ -124,7 +163,9 @@ impl Catalog {
     }
 
     pub(crate) fn unknown_column<T>(&self, table: Table, name: &str) -> Result<T> {
-        let known = Vec::from_iter(self.fields(table).into_iter().map(|field| field.name));
+        let known = self.fields(table).into_iter();
+        let known = known.flat_map(|field| if table.has_results() { vec![field] } else { field.with_bounds() });
+        let known = Vec::from_iter(known.map(|field| field.name));
         let optional =
             [publisher::<Degrees>(name), publisher::<WindowActivity>(name), publisher::<RecentActivity>(name)];
         let advice = match optional.into_iter().flatten().next().filter(|_| table.has_results()) {
@@ -132,6 +173,43 @@ impl Catalog {
             None => String::new(),
         };
         invalid(format!("there is no column \"{name}\"{advice}; this table has {}", known.join(", ")))
+    }
+
+    /// The columns that do not depend on the programs.
+    fn fixed_fields(&self, table: Table) -> Vec<Field> {
+        use Type::{Boolean, Count, Id, Kind, Unsigned};
+        let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field {
+            name: name.into(),
+            number,
+            shown_as,
+            value: Expr::Column(number),
+        };
+        let in_order = |columns: &[(&str, Type)]| Vec::from_iter(columns.iter().enumerate().map(field));
+        let time = |name, number, value| Field { value: self.rounded(value), ..field((number, &(name, Count))) };
+        let id = field((ResultColumn::Id.number(), &("id", Id)));
+        match table {
+            Table::Subscribers => vec![id],
+            Table::Reached => vec![field((ResultColumn::Hops.number(), &("hops", Count))), id],
+            Table::Calls => in_order(&[
+                ("src", Id),
+                ("dst", Id),
+                ("time", Count),
+                ("duration", Count),
+                ("kind", Kind(CALL_KINDS)),
+                ("answered", Boolean),
+            ]),
+            Table::Links => {
+                let mut fields = in_order(&[("subscriber", Id), ("kind", Kind(LINK_KINDS)), ("value", Unsigned)]);
+                fields.push(time("time", link_columns::TIME, Expr::Column(link_columns::TIME)));
+                fields
+            }
+            Table::Edges => {
+                let mut fields = in_order(&[("src", Id), ("dst", Id), ("weight", Count)]);
+                fields.push(time("time", edge_columns::TIME, Expr::Column(edge_columns::TIME)));
+                fields.push(time("first_time", edge_columns::FIRST_TIME, first_time()));
+                fields
+            }
+        }
     }
 
     fn programs_of(&self, table: Table) -> impl Iterator<Item = (usize, &Program)> {
@@ -146,19 +224,22 @@ fn publisher<C: Counters>(column: &str) -> Option<&'static str> {
 }
 
 impl Field {
-    pub(crate) fn value(&self) -> Expr {
-        let stored = Expr::Column(self.number);
-        match self.null_when.clone() {
-            Some(condition) => Expr::Unless(Box::new([stored, condition])),
-            None => stored,
-        }
+    /// Itself, and if it is rounded, the columns that state its bounds. They are no part of `*`.
+    fn with_bounds(self) -> Vec<Self> {
+        let bounds = if let Expr::Within(bounds) = &self.value { &bounds[..] } else { &[] };
+        let bounds = bounds.iter().zip(["min", "max"]).map(|(bound, end)| Self {
+            name: format!("{}_{end}", self.name),
+            value: bound.clone(),
+            ..self
+        });
+        let bounds = Vec::from_iter(bounds);
+        [self].into_iter().chain(bounds).collect()
     }
+}
 
-    /// The time of an edge's earliest call, which only a cluster with a window keeps.
-    pub(crate) fn first_time() -> Self {
-        let number = edge_columns::FIRST_TIME;
-        Self { name: "first_time".into(), number, shown_as: Type::Unsigned, null_when: Some(is_absent(number)) }
-    }
+/// The time of an edge's earliest call, rounded down, which only a cluster with a window keeps.
+pub(crate) fn first_time() -> Expr {
+    Expr::Unless(Box::new([Expr::Column(edge_columns::FIRST_TIME), is_absent(edge_columns::FIRST_TIME)]))
 }
 
 fn is_absent(column: usize) -> Expr {
@@ -171,18 +252,42 @@ impl Program {
     }
 
     fn field(&self, program: usize, column: usize) -> Field {
-        let shown_as = match self.schema.columns[column].meaning {
+        let Column { name, meaning, .. } = &self.schema.columns[column];
+        let shown_as = match meaning {
             Meaning::Boolean | Meaning::Unscored => Type::Boolean,
             Meaning::Id => Type::Id,
-            Meaning::Optional | Meaning::Number | Meaning::Share { .. } | Meaning::Fraction { .. } => Type::Unsigned,
+            _ if self.schema.columns[column].fits_i64() => Type::Count,
+            _ => Type::Integer,
         };
-        let number = ResultColumn::Published { program, column }.number();
+        let number = |column| ResultColumn::Published { program, column }.number();
+        let stored = |column| Expr::Column(number(column));
         let unscored = self.schema.columns.iter().position(|column| column.meaning == Meaning::Unscored);
-        let unscored = unscored.filter(|_| shown_as == Type::Unsigned);
-        let unscored = unscored.map(|column| Expr::Column(ResultColumn::Published { program, column }.number()));
-        let absent = (self.schema.columns[column].meaning == Meaning::Optional).then(|| is_absent(number));
-        let null_when = absent.into_iter().chain(unscored).reduce(|first, second| Expr::Any(vec![first, second]));
-        Field { name: self.schema.columns[column].name.clone(), number, shown_as, null_when }
+        let unscored = unscored.filter(|_| matches!(shown_as, Type::Count | Type::Integer)).map(stored);
+        let absent = (*meaning == Meaning::Optional).then(|| is_absent(number(column)));
+        let either = |first, second| Expr::Any(vec![first, second]);
+        let null_when = absent.into_iter().chain(unscored).reduce(either);
+        let caps = self.schema.caps().iter().filter(|cap| cap.cuts.contains(&column));
+        let value = match (null_when, caps.map(|cap| is_reached(cap, program)).reduce(either)) {
+            (Some(condition), _) => Expr::Unless(Box::new([stored(column), condition])),
+            (_, Some(is_capped)) => {
+                let at_most = Expr::Case(vec![is_capped, Expr::Constant(Value::MAX), stored(column)]);
+                Expr::Within(Box::new([stored(column), at_most]))
+            }
+            _ => stored(column),
+        };
+        Field { name: name.clone(), number: number(column), shown_as, value }
+    }
+
+    /// Whether a row has reached any of its caps, if it has some. It is no part of `*`.
+    fn capped(&self, program: usize) -> Option<Field> {
+        let reached = Vec::from_iter(self.schema.caps().iter().map(|cap| is_reached(cap, program)));
+        let number = ResultColumn::Published { program, column: 0 }.number();
+        (!reached.is_empty()).then(|| Field {
+            name: "capped".into(),
+            number,
+            shown_as: Type::Boolean,
+            value: Expr::Any(reached),
+        })
     }
 
     fn qualified(&self, field: Field) -> Field {
@@ -194,39 +299,10 @@ impl Table {
     pub(crate) fn has_results(self) -> bool {
         matches!(self, Self::Subscribers | Self::Reached)
     }
+}
 
-    /// The columns that do not depend on the programs.
-    fn fixed_fields(self) -> Vec<Field> {
-        use Type::{Boolean, Id, Kind, Unsigned};
-        let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field {
-            name: name.into(),
-            number,
-            shown_as,
-            null_when: None,
-        };
-        let in_order = |columns: &[(&str, Type)]| columns.iter().enumerate().map(field).collect();
-        let id = field((ResultColumn::Id.number(), &("id", Id)));
-        match self {
-            Self::Subscribers => vec![id],
-            Self::Reached => vec![field((ResultColumn::Hops.number(), &("hops", Unsigned))), id],
-            Self::Calls => in_order(&[
-                ("src", Id),
-                ("dst", Id),
-                ("time", Unsigned),
-                ("duration", Unsigned),
-                ("kind", Kind(&["sms", "voice"])),
-                ("answered", Boolean),
-            ]),
-            Self::Links => in_order(&[
-                ("subscriber", Id),
-                ("kind", Kind(&["cell", "imei"])),
-                ("value", Unsigned),
-                ("time", Unsigned),
-            ]),
-            Self::Edges => {
-                let known = in_order(&[("src", Id), ("dst", Id), ("weight", Unsigned), ("time", Unsigned)]);
-                [known, vec![Field::first_time()]].concat()
-            }
-        }
-    }
+fn is_reached(cap: &Cap, program: usize) -> Expr {
+    let terms = cap.counts.iter().map(|&column| Expr::Column(ResultColumn::Published { program, column }.number()));
+    let sum = terms.reduce(|sum, term| Expr::binary(Operator::Add, sum, term)).expect("a cap counts something");
+    Expr::binary(Operator::GreaterOrEqual, sum, Expr::Constant(cap.limit.into()))
 }

@@ -1,6 +1,8 @@
 //! The planner's refusals, its choices of what to read, and a fuzzer. The Python tests hold answers against DuckDB's.
 
+mod choices;
 mod costs;
+mod doubts;
 mod fallbacks;
 mod literals;
 mod nestings;
@@ -9,6 +11,7 @@ mod nulls;
 use std::sync::Arc;
 
 use tidewater_frontend::ReadError;
+use tidewater_model::Window;
 use tidewater_programs::{Column, Meaning, Schema};
 use tidewater_protocol::results::edge_columns::{DST, SRC};
 use tidewater_scan::{Batch, Execution, Pipeline};
@@ -28,7 +31,7 @@ pub(crate) fn catalog() -> Catalog {
         program("first", &[("community", Meaning::Id), ("score", Meaning::Number), ("flagged", Meaning::Boolean)]),
         program("second", &[("score", Meaning::Number), ("depth", Meaning::Optional)]),
     ];
-    Catalog { programs, stream_time: Some(1000), has_window: true, ..Catalog::default() }
+    Catalog { programs, stream_time: Some(1000), window: Some(Window::new(70)), ..Catalog::default() }
 }
 
 fn plan(sql: &str, catalog: &Catalog) -> Result<Plan, QueryError> {
@@ -78,7 +81,8 @@ fn a_refusal_names_the_fault() {
         ("SELECT * FROM (SELECT * FROM edges)", "subqueries"),
         ("SELECT * FROM edges e (a, b)", "renaming"),
         ("SELECT src FROM edges UNION SELECT dst FROM edges", "UNION"),
-        ("SELECT src FROM edges LIMIT 5 OFFSET 5", "OFFSET"),
+        ("SELECT src FROM edges LIMIT 5 OFFSET -5", "OFFSET"),
+        ("SELECT first_time ISNULL FROM edges", "IS NULL"),
         ("SELECT src FROM edges LIMIT -1", "LIMIT"),
         ("SELECT src FROM edges LIMIT 5, 5", "malformed"),
         ("SELECT src FROM edges WHERE true QUALIFY false", "QUALIFY"),
@@ -94,7 +98,7 @@ fn a_refusal_names_the_fault() {
         ("SELECT DISTINCT src FROM edges ORDER BY dst", "DISTINCT"),
         ("SELECT src FROM edges ORDER BY 2", "position"),
         ("SELECT src FROM edges WHERE weight", "condition"),
-        ("SELECT src FROM edges WHERE weight > 0.5", "0.5"),
+        ("SELECT src FROM edges WHERE weight > 5e3", "5e3"),
         ("SELECT src FROM edges WHERE weight = '44'", "'44'"),
         ("SELECT src FROM edges WHERE src IN (dst)", "constants"),
         ("SELECT src FROM edges WHERE src IN (SELECT * FROM edges)", "one column"),
@@ -204,10 +208,14 @@ fn no_mutation_of_a_query_makes_the_planner_or_its_plan_panic() {
         "SELECT * FROM subscribers WHERE depth IS NULL OR score NOT BETWEEN key ( 'x' ) AND stream_time ( ) LIMIT 0 ;",
         "SELECT 170141183460469231731687303715884105727 + id , true FROM subscribers WHERE id IN ( 1 , 2 ) ORDER BY 2 , - id",
     ];
+    let corpus = [&corpus[..], &[
+        "SELECT CASE WHEN dst LIKE '%3_' THEN 'a' ELSE kind END , coalesce ( duration / 0.5 , NULL , 2 ) FROM calls LIMIT 2 OFFSET 1",
+        "SELECT CASE max ( time ) WHEN 1 THEN avg ( weight * 1.5 ) END FROM edges WHERE first_time > 9 HAVING avg ( dst ) > 1",
+    ]].concat();
     let odd = ["'", "\"", "--", "/*", "é", "\0", "1e9", "1.", "ALL", "NULL", "[", "::", "$1", "x'0'", "\"\""];
     let words = Vec::from_iter(corpus.iter().flat_map(|sql| sql.split(' ')).chain(odd));
     let catalog = catalog();
-    let mut planned = 0;
+    let (mut planned, awkward) = (0, [0, 1, 1, 37, u64::MAX.into()]);
     for seed in 0..12_000 {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut query = Vec::from_iter(corpus[random.usize(..corpus.len())].split(' '));
@@ -218,7 +226,7 @@ fn no_mutation_of_a_query_makes_the_planner_or_its_plan_panic() {
         }
         let sql = query.join(" ");
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            plan(&sql, &catalog).map(|plan| run(&plan, &[0, 1, 1, 37, u64::MAX.into()])).is_ok()
+            plan(&sql, &catalog).map(|plan| (run(&plan, &awkward), doubts::raised(&plan, &awkward))).is_ok()
         }));
         planned += usize::from(outcome.unwrap_or_else(|_| panic!("seed {seed}: {sql}")));
     }

@@ -34,6 +34,13 @@ pub(crate) struct Reached {
     pub(crate) hops: u64,
 }
 
+/// What a walk has found.
+pub(crate) struct Found {
+    pub(crate) rows: Vec<Reached>,
+    /// False if a walk through the vertices that have too many contacts might find something else.
+    pub(crate) is_complete: bool,
+}
+
 /// The search from one vertex.
 struct Search<'a> {
     pin: &'a Pin,
@@ -43,6 +50,10 @@ struct Search<'a> {
     frontier: Vec<VertexResult>,
     /// The sum of their degrees.
     frontier_contacts: usize,
+    /// How many layers have been made the frontier.
+    layers: u64,
+    /// The distance of the nearest vertex that it has not walked through for its contacts.
+    nearest_hub: Option<u64>,
     charge: Charge,
 }
 
@@ -52,16 +63,24 @@ pub(crate) fn result_bytes(pin: &Pin) -> usize {
 }
 
 impl Walk {
-    pub(crate) async fn run(self, pin: &Pin, memory: &Memory) -> Result<Vec<Reached>> {
-        let search = Search::from(pin, memory, self.start).await?;
-        match self.end {
-            None => self.neighbours(search).await,
-            Some(end) if end == self.start => Ok(vec![Reached { id: end, hops: 0 }]),
-            Some(end) => self.path(search, Search::from(pin, memory, end).await?).await,
+    pub(crate) async fn run(self, pin: &Pin, memory: &Memory) -> Result<Found> {
+        let mut forward = Search::from(pin, memory, self.start).await?;
+        let Some(end) = self.end else {
+            let rows = self.neighbours(&mut forward).await?;
+            return Ok(Found { rows, is_complete: forward.nearest_hub.is_none() });
+        };
+        if end == self.start {
+            return Ok(Found { rows: vec![Reached { id: end, hops: 0 }], is_complete: true });
         }
+        let mut backward = Search::from(pin, memory, end).await?;
+        let rows = self.path(&mut forward, &mut backward).await?;
+        // A path through hubs has a first one and a last one, and is at least as long as the ways to those.
+        let hops = rows.last().map_or(self.hops, |last| last.hops);
+        let through_hubs = forward.hops_to_a_hub().zip(backward.hops_to_a_hub());
+        Ok(Found { rows, is_complete: through_hubs.is_none_or(|(first, last)| first + last > hops) })
     }
 
-    async fn neighbours(self, mut search: Search<'_>) -> Result<Vec<Reached>> {
+    async fn neighbours(self, search: &mut Search<'_>) -> Result<Vec<Reached>> {
         let mut budget = CONTACTS_MAX;
         let mut reached = vec![Reached { id: self.start, hops: 0 }];
         for hops in 1..=self.hops {
@@ -79,7 +98,7 @@ impl Walk {
     /// Of the shortest paths it finds the one whose ids are smallest, read from the start. The start's layers are in
     /// the order of their best paths, so that path meets the other search at the first vertex of the layer that does.
     /// The end's layers are in the order of their ids, so a parent there is the smallest next step.
-    async fn path<'a>(self, mut forward: Search<'a>, mut backward: Search<'a>) -> Result<Vec<Reached>> {
+    async fn path<'a>(self, forward: &mut Search<'a>, backward: &mut Search<'a>) -> Result<Vec<Reached>> {
         let mut budget = CONTACTS_MAX;
         for hops in 1..=self.hops {
             if forward.frontier.is_empty() || backward.frontier.is_empty() {
@@ -89,13 +108,13 @@ impl Walk {
                 let layer = forward.expand(&mut budget).await?;
                 let meets = |id: &VertexId| backward.frontier.binary_search_by_key(id, |vertex| vertex.id).is_ok();
                 let meeting = layer.iter().copied().find(meets);
-                (&mut forward, layer, meeting)
+                (&mut *forward, layer, meeting)
             } else {
                 let mut layer = backward.expand(&mut budget).await?;
                 layer.sort_unstable();
                 let meeting =
                     forward.frontier.iter().map(|vertex| vertex.id).find(|id| layer.binary_search(id).is_ok());
-                (&mut backward, layer, meeting)
+                (&mut *backward, layer, meeting)
             };
             if let Some(meeting) = meeting {
                 let first_part = Vec::from_iter(forward.way_back(meeting));
@@ -113,7 +132,15 @@ impl Walk {
 impl<'a> Search<'a> {
     async fn from(pin: &'a Pin, memory: &Memory, origin: VertexId) -> Result<Self> {
         let parents = Map::from_iter([(origin, None)]);
-        let mut search = Self { pin, parents, frontier: Vec::new(), frontier_contacts: 0, charge: memory.charge() };
+        let mut search = Self {
+            pin,
+            parents,
+            frontier: Vec::new(),
+            frontier_contacts: 0,
+            layers: 0,
+            nearest_hub: None,
+            charge: memory.charge(),
+        };
         search.advance_to(&[origin], u64::MAX).await?;
         Ok(search)
     }
@@ -129,11 +156,19 @@ impl<'a> Search<'a> {
                 if contacts.degree as u64 <= max_degree {
                     self.frontier.push(vertex);
                     self.frontier_contacts += contacts.degree;
+                } else {
+                    self.nearest_hub.get_or_insert(self.layers);
                 }
             }
             self.charge_for(0).await?;
         }
+        self.layers += 1;
         Ok(())
+    }
+
+    /// The least distance that a vertex with too many contacts can have. `None` if there is none at any.
+    fn hops_to_a_hub(&self) -> Option<u64> {
+        self.nearest_hub.or((!self.frontier.is_empty()).then_some(self.layers))
     }
 
     /// Counts what it holds, and so many contacts that it is about to read. Those are copied once on their way.

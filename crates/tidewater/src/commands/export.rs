@@ -36,11 +36,14 @@ fn table_named(name: String) -> Result<Export> {
 
 pub async fn run(Arguments { table, out, program, raw, output, connection }: Arguments) -> Result<()> {
     let format = if out.as_deref().is_some_and(is_parquet) { ExportFormat::Parquet } else { ExportFormat::Csv };
-    let options = ExportOptions { program, format, raw, ..ExportOptions::default() };
+    let options = ExportOptions { program, format, raw, caps: table == Export::Activity, ..ExportOptions::default() };
     let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;
     let stamp = download.stamp()?;
     if let Some(seconds) = download.time_resolution_s() {
         eprintln!("Exact times are not kept: an edge's latest call was at its time, or less than {seconds} s later.");
+    }
+    if !download.is_complete() {
+        eprintln!("Warning: the rows in which `complete` is 0 have reached a cap, so their true counts may be higher.");
     }
     if download.leaves_hubs_unscored() {
         eprintln!("Warning: this model does not score hubs, so a 0 says nothing of anyone with over 1,024 contacts.");

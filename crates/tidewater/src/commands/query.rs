@@ -20,7 +20,7 @@ pub struct Arguments {
     /// The file to write: Parquet if its name ends in .parquet. By default, standard output
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Give any number of rows, in no order. It allows no aggregates, DISTINCT, ORDER BY or LIMIT
+    /// Give any number of rows, in no order. It allows no aggregates, DISTINCT, ORDER BY, LIMIT or OFFSET
     #[arg(long)]
     stream: bool,
     /// Wait for a superstep that includes this position of the log
@@ -40,6 +40,15 @@ pub async fn run(Arguments { sql, json, out, stream, min_cutoff, connection }: A
     let wanted = min_cutoff.map_or(Wanted::LATEST, Wanted::including);
     let download = connection.client()?.download_query(&Statement { sql, stream }, &options, wanted).await?;
     let stamp = download.stamp()?;
+    if let Some(seconds) = download.time_resolution_s() {
+        eprintln!("Exact times are not kept: each was the one that is shown, or less than {seconds} s later.");
+    }
+    if !download.is_complete() {
+        eprintln!(
+            "Warning: the answer may not be complete. A caller keeps only 16 handsets, 8 cells and 1,024 calls, each \
+             call for an hour, and a walk stops at max_degree."
+        );
+    }
     match &out {
         Some(out) => save(download, out).await?,
         None => copy(download, &mut stdout()).await?,

@@ -77,7 +77,7 @@ async fn monitors_and_generators_find_what_they_need() {
         let fits = |it: &&Value| {
             let it = it["$ref"].as_str().map_or(*it, |path| &schemas[path.rsplit('/').next().unwrap()]);
             let [least, most] = ["minimum", "maximum"].map(|bound| it[bound].as_i64().unwrap_or(number));
-            it["type"] == "integer" && (least..=most).contains(&number)
+            it["type"].to_string().contains("integer") && (least..=most).contains(&number)
         };
         let fitting = schemas["Cell"]["oneOf"].as_array().unwrap().iter().filter(fits).count();
         assert_eq!(fitting, 1, "{number} must be exactly one of {}", schemas["Cell"]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Response;
-use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER, UNSCORED_HEADER};
+use tidewater_api::{COMPLETE_HEADER, CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER, UNSCORED_HEADER};
 
 use crate::Error;
 use crate::gateways::Gateway;
@@ -42,6 +42,11 @@ impl Download {
     /// For a table with times, the seconds by which they may be early.
     pub fn time_resolution_s(&self) -> Option<u64> {
         self.number(TIME_RESOLUTION_HEADER)
+    }
+
+    /// False if a cap may have cut some of its counts or rows short.
+    pub fn is_complete(&self) -> bool {
+        !self.response.headers().contains_key(COMPLETE_HEADER)
     }
 
     /// Whether this is a table of scores in which a hub's 0 says nothing.

@@ -85,7 +85,8 @@ struct OfCluster<'a, T> {
 }
 
 impl AlertFeed {
-    /// Goes on through any outage of either side. A group without a place starts at the present.
+    /// Goes on through any outage of either side. A group without a place starts at the present, and a rule's
+    /// then sends all who match it already.
     pub async fn run(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
         self.kafka.provide(&self.topic).await?;
         let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group, DefaultConsumerContext)?);
@@ -100,8 +101,8 @@ impl AlertFeed {
                 tracing::warn!("Kafka has no place for the group {}, so the feed begins with a gap", self.group);
                 self.publish(&producer, &AlertEvent::Gap { after: 0, superstep }, cluster).await?;
                 figures.alert_gaps.inc();
-                must_catch_up = self.condition().is_some();
             }
+            must_catch_up = self.condition().is_some();
             AlertPlace { cluster, superstep }
         };
         insist(|| self.keep_place(&group, (!must_catch_up).then_some(after))).await?;
@@ -131,7 +132,7 @@ impl AlertFeed {
         made.unwrap_or(false) && is_empty.await.unwrap_or(false)
     }
 
-    /// After a gap, a rule's feed sends every match of some superstep, in that superstep's turn among the alerts.
+    /// At first and after a gap, a rule's feed sends every match of some superstep, in that superstep's turn among the alerts.
     /// Until then it keeps no place, so that a feed which is restarted meanwhile catches up too.
     async fn relay(
         &self,

@@ -1,4 +1,6 @@
-//! Everyone who matches a rule in one superstep, with which a feed catches up after a gap.
+//! Everyone who matches a rule in one superstep, with which a feed begins, and catches up after a gap.
+
+use std::collections::BTreeSet;
 
 use serde_json::Value;
 use tidewater_client::{AlertEvent, Client, Error, Pin, Stamp, Wanted};
@@ -21,7 +23,7 @@ pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str)
         let sql =
             format!("SELECT id, {columns}true AS matches, true AS catch_up FROM subscribers WHERE ({condition}\n)");
         let pin = client.pin(Wanted::LATEST).await?;
-        let outcome = in_pages(&pin, &sql).await;
+        let outcome = in_pages(&pin, &sql, program).await;
         pin.release().await;
         outcome
     };
@@ -33,14 +35,22 @@ pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str)
     }
 }
 
-async fn in_pages(pin: &Pin, sql: &str) -> Result<AlertEvent<Alert>, Error> {
+async fn in_pages(pin: &Pin, sql: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
     let mut alerts = Vec::<Alert>::new();
     loop {
         let last = alerts.last().and_then(|alert| alert.get("id")).map_or("-1".into(), Value::to_string);
-        let page =
-            pin.query::<Vec<Value>>(&format!("{sql} AND id > +{last} ORDER BY id LIMIT {PAGE_ROWS}")).await?.value;
+        let next_rows = async |only: &str| {
+            let sql = format!("{sql}{only} AND id > +{last} ORDER BY id LIMIT {PAGE_ROWS}");
+            pin.query::<Vec<Value>>(&sql).await.map(|answer| answer.value)
+        };
+        let page = next_rows("").await?;
+        let capped = if page.complete { Vec::new() } else { next_rows(&format!(" AND {program}_capped")).await?.rows };
+        let capped = BTreeSet::from_iter(capped.iter().map(|row| row[0].as_u64()));
         let is_last = page.rows.len() < PAGE_ROWS;
-        alerts.extend(page.rows.into_iter().map(|row| page.columns.iter().cloned().zip(row).collect()));
+        alerts.extend(page.rows.into_iter().map(|row| {
+            let incomplete = capped.contains(&row[0].as_u64()).then(|| ("complete".into(), false.into()));
+            page.columns.iter().cloned().zip(row).chain(incomplete).collect()
+        }));
         if is_last {
             let Stamp { superstep, cutoff } = pin.stamp;
             return Ok(AlertEvent::Alerts { superstep, cutoff, time: page.stream_time, alerts, unscored: Vec::new() });

@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use tidewater_api::ExportFormat;
+use tidewater_api::{COMPLETE_HEADER, ExportFormat};
 use tidewater_frontend::Pin;
 
 use super::pins::{Moment, Pins, in_time};
@@ -18,8 +18,19 @@ use crate::limits::Resource;
 use crate::refusal::Refusal;
 use crate::stamps::stamp_headers;
 
-/// Pages of a table's cells, row after row.
-pub type CellPages<C> = BoxStream<'static, Result<Vec<C>, Refusal>>;
+/// What is downloaded.
+pub struct Table<C> {
+    pub columns: Vec<Column>,
+    /// Of its cells, row after row.
+    pub pages: BoxStream<'static, Result<Vec<C>, Refusal>>,
+    /// False if a cap may have cut any of it short.
+    pub is_complete: bool,
+}
+
+/// The header of a table that is not complete.
+pub fn completeness(is_complete: bool) -> Option<[(&'static str, &'static str); 1]> {
+    (!is_complete).then_some([(COMPLETE_HEADER, "false")])
+}
 
 /// A download that has its share of the budget, and its superstep.
 pub struct Download {
@@ -49,17 +60,17 @@ impl Download {
     pub async fn begin<C: Cell>(
         self,
         format: ExportFormat,
-        columns: Vec<Column>,
-        pages: impl Future<Output = Result<CellPages<C>, Refusal>>,
+        table: impl Future<Output = Result<Table<C>, Refusal>>,
     ) -> Result<Response, Refusal> {
         let Self { pins, account, moment, pin, lease } = self;
-        let mut encoder = Encoder::new(format, columns)?;
         let beginning = async {
             let _timer = account.scans.timer();
-            let mut pages = pages.await?;
-            Ok((pages.try_next().await?, pages))
+            let mut table = table.await?;
+            Ok((table.pages.try_next().await?, table))
         };
-        let (mut next_page, mut pages) = in_time(beginning).await.map_err(|refusal| moment.refusal(refusal))?;
+        let (mut next_page, table) = in_time(beginning).await.map_err(|refusal| moment.refusal(refusal))?;
+        let Table { columns, mut pages, is_complete } = table;
+        let mut encoder = Encoder::new(format, columns)?;
         let body = streaming::stream(lease, async move |sender| {
             while let Some(page) = next_page {
                 account.scans.admit(Duration::ZERO).await;
@@ -75,6 +86,6 @@ impl Download {
             sender.send(encoder.finish()?).await
         });
         let stamp = stamp_headers(pin.stamp().superstep, pin.stamp().cutoff);
-        Ok((stamp, [(CONTENT_TYPE, media_type(format))], body).into_response())
+        Ok((stamp, completeness(is_complete), [(CONTENT_TYPE, media_type(format))], body).into_response())
     }
 }

@@ -13,7 +13,7 @@ use parquet::schema::types::Type;
 use serde::{Serialize, Serializer};
 use tidewater_api::ExportFormat;
 use tidewater_programs::ABSENT;
-use tidewater_query::NULL;
+use tidewater_query::{NULL, as_float};
 
 use crate::refusal::Refusal;
 
@@ -24,21 +24,21 @@ const DECIMAL_DIGITS: u32 = 38;
 /// The integers of a table: `u64` in an export, and `i128` in a query's answer.
 pub trait Cell: Copy + Into<i128> + itoa::Integer + Serialize + Send + Sync + 'static {
     /// The value that stands for nothing in a column of this form, if any does.
-    fn null(form: Form) -> Option<i128>;
+    fn null(form: &Form) -> Option<i128>;
 
-    fn is_null(self, form: Form) -> bool {
+    fn is_null(self, form: &Form) -> bool {
         Self::null(form) == Some(self.into())
     }
 }
 
 impl Cell for u64 {
-    fn null(form: Form) -> Option<i128> {
+    fn null(form: &Form) -> Option<i128> {
         matches!(form, Form::Optional).then_some(ABSENT.into())
     }
 }
 
 impl Cell for i128 {
-    fn null(_: Form) -> Option<i128> {
+    fn null(_: &Form) -> Option<i128> {
         Some(NULL)
     }
 }
@@ -51,26 +51,30 @@ pub struct Column {
 }
 
 /// How a column's integers are shown.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Form {
-    /// They fit a `u64`.
-    Integer,
+    /// Ids and other labels, which need a `u64`.
+    Unsigned,
+    /// Counts and times. Parquet has them as signed, since a difference of unsigned numbers wraps in pandas.
+    Count,
     /// They may be negative or need 128 bits, so Parquet has them as decimals.
     Wide,
     /// As true or false in JSON, and as 1 or 0 in a table.
     Boolean,
-    /// As integers, but [`ABSENT`] as nothing.
+    /// As counts, but [`ABSENT`] as nothing.
     Optional,
     /// As fractions of this.
     Over(f64),
+    /// As the floats that a query's fractions stand for.
+    Fraction,
     /// As the name at that position.
-    Name(&'static [&'static str]),
+    Name(Arc<[String]>),
     /// As so many bytes, which [`push_bytes`] has put in further cells. Only the last column of Parquet may have this form.
     Bytes,
 }
 
 /// One cell in JSON.
-pub struct JsonCell<C>(pub Form, pub C);
+pub struct JsonCell<'a, C>(pub &'a Form, pub C);
 
 /// Whole rows in JSON, as a list of lists.
 pub struct JsonRows<'a, C> {
@@ -90,27 +94,33 @@ enum Output<C> {
 }
 
 impl Column {
-    pub fn integer(name: &str) -> Self {
-        Self { name: name.into(), form: Form::Integer }
+    pub fn unsigned(name: &str) -> Self {
+        Self { name: name.into(), form: Form::Unsigned }
+    }
+
+    pub fn count(name: &str) -> Self {
+        Self { name: name.into(), form: Form::Count }
     }
 }
 
-impl<C: Cell> Serialize for JsonCell<C> {
+impl<C: Cell> Serialize for JsonCell<'_, C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(form, cell) = *self;
         match form {
             _ if cell.is_null(form) => serializer.serialize_none(),
-            Form::Integer | Form::Wide | Form::Optional | Form::Bytes => cell.serialize(serializer),
+            Form::Unsigned | Form::Count | Form::Wide | Form::Optional | Form::Bytes => cell.serialize(serializer),
             Form::Boolean => serializer.serialize_bool(cell.into() != 0),
             Form::Over(divisor) => serializer.serialize_f64(cell.into() as f64 / divisor),
-            Form::Name(names) => serializer.serialize_str(names[cell.into() as usize]),
+            Form::Fraction => serializer.serialize_f64(as_float(cell.into())),
+            Form::Name(names) => serializer.serialize_str(&names[cell.into() as usize]),
         }
     }
 }
 
 impl<C: Cell> Serialize for JsonRows<'_, C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let shown = |row: &[C]| Vec::from_iter(self.columns.iter().zip(row).map(|(it, &cell)| JsonCell(it.form, cell)));
+        let shown =
+            |row: &[C]| Vec::from_iter(self.columns.iter().zip(row).map(|(it, &cell)| JsonCell(&it.form, cell)));
         serializer.collect_seq(self.cells.chunks(self.columns.len()).map(shown))
     }
 }
@@ -169,11 +179,14 @@ impl<C: Cell> Encoder<C> {
 
 /// The most bytes that a query's answer takes as JSON, which is its longest form.
 pub fn text_bytes(columns: &[Column], cells: &[i128]) -> usize {
-    const HEAD_BYTES: usize = 160;
-    let cell_bytes = |(column, &cell): (&Column, &i128)| match column.form {
+    const HEAD_BYTES: usize = 210;
+    const FLOAT_BYTES_MAX: usize = 24;
+    let escaped_bytes = |byte| if matches!(byte, ..b' ' | b'"' | b'\\') { r"\u0000".len() } else { 1 };
+    let cell_bytes = |(column, &cell): (&Column, &i128)| match &column.form {
         _ if cell == NULL => "null".len(),
         Form::Boolean => "false".len(),
-        Form::Name(names) => names[cell as usize].len() + 2,
+        Form::Fraction => FLOAT_BYTES_MAX,
+        Form::Name(names) => names[cell as usize].bytes().map(escaped_bytes).sum::<usize>() + 2,
         _ => cell.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1 + usize::from(cell < 0),
     };
     let names: usize = columns.iter().map(|column| 2 * column.name.len() + 3).sum();
@@ -212,14 +225,20 @@ fn rows<'a, C: Cell>(columns: &[Column], mut cells: &'a [C]) -> impl Iterator<It
 
 fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
     for (column, &cell) in columns.iter().zip(row) {
-        match column.form {
+        match &column.form {
             // Readers of CSV skip an empty line.
             form if cell.is_null(form) => text.extend(if row.len() == 1 { &b"\"\""[..] } else { b"" }),
-            Form::Integer | Form::Wide | Form::Boolean | Form::Optional | Form::Bytes => {
+            Form::Unsigned | Form::Count | Form::Wide | Form::Boolean | Form::Optional | Form::Bytes => {
                 text.extend(itoa::Buffer::new().format(cell).as_bytes());
             }
             Form::Over(divisor) => text.extend(format!("{:e}", cell.into() as f64 / divisor).as_bytes()),
-            Form::Name(names) => text.extend(names[cell.into() as usize].as_bytes()),
+            Form::Fraction => text.extend(format!("{:?}", as_float(cell.into())).as_bytes()),
+            Form::Name(names) => match &names[cell.into() as usize] {
+                name if name.is_empty() || name.contains([',', '"', '\r', '\n']) => {
+                    text.extend(format!("\"{}\"", name.replace('"', "\"\"")).as_bytes());
+                }
+                name => text.extend(name.as_bytes()),
+            },
         }
         text.push(b',');
     }
@@ -229,19 +248,20 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
 
 fn parquet_writer<C: Cell>(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
     let field = |Column { name, form }: &Column| {
-        let repetition = if C::null(*form).is_some() { Repetition::OPTIONAL } else { Repetition::REQUIRED };
+        let repetition = if C::null(form).is_some() { Repetition::OPTIONAL } else { Repetition::REQUIRED };
         let primitive = |physical, logical| {
             Type::primitive_type_builder(name, physical).with_logical_type(logical).with_repetition(repetition)
         };
-        let unsigned = || primitive(PhysicalType::INT64, Some(LogicalType::integer(64, false)));
+        let integer = |is_signed| primitive(PhysicalType::INT64, Some(LogicalType::integer(64, is_signed)));
         let digits = DECIMAL_DIGITS as i32;
         let field = match form {
-            Form::Integer | Form::Boolean | Form::Optional => unsigned(),
+            Form::Unsigned => integer(false),
+            Form::Count | Form::Boolean | Form::Optional => integer(true),
             Form::Wide => primitive(PhysicalType::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::decimal(0, digits)))
                 .with_length(size_of::<i128>() as i32)
                 .with_precision(digits)
                 .with_scale(0),
-            Form::Over(_) => primitive(PhysicalType::DOUBLE, None),
+            Form::Over(_) | Form::Fraction => primitive(PhysicalType::DOUBLE, None),
             Form::Name(_) => primitive(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
             Form::Bytes => primitive(PhysicalType::BYTE_ARRAY, None),
         };
@@ -260,15 +280,22 @@ fn write_row_group<C: Cell>(
     let mut group = writer.next_row_group()?;
     for (index, column) in columns.iter().enumerate() {
         let values = rows(columns, cells).map(|row| row[index]);
-        let levels =
-            C::null(column.form).map(|_| Vec::from_iter(values.clone().map(|it| i16::from(!it.is_null(column.form)))));
+        let levels = C::null(&column.form)
+            .map(|_| Vec::from_iter(values.clone().map(|it| i16::from(!it.is_null(&column.form)))));
         let levels = levels.as_deref();
-        let values = values.filter(|cell| !cell.is_null(column.form)).map(Into::<i128>::into);
+        let values = values.filter(|cell| !cell.is_null(&column.form)).map(Into::<i128>::into);
         let mut sink = group.next_column()?.expect("the schema was made from these columns");
-        match column.form {
-            Form::Integer | Form::Boolean | Form::Optional => {
+        match &column.form {
+            Form::Unsigned => {
                 let values: Vec<_> = values.map(|cell| cell as i64).collect();
                 sink.typed::<Int64Type>().write_batch(&values, levels, None)?
+            }
+            Form::Count | Form::Boolean | Form::Optional => {
+                let values: Vec<_> = values.map(signed).collect::<Result<_, _>>()?;
+                sink.typed::<Int64Type>().write_batch(&values, levels, None)?
+            }
+            Form::Fraction => {
+                sink.typed::<DoubleType>().write_batch(&Vec::from_iter(values.map(as_float)), levels, None)?
             }
             Form::Wide => {
                 let values: Vec<_> = values.map(decimal).collect::<Result<_, _>>()?;
@@ -283,13 +310,18 @@ fn write_row_group<C: Cell>(
                 sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
             Form::Name(names) => {
-                let values: Vec<_> = values.map(|cell| ByteArray::from(names[cell as usize])).collect();
+                let values: Vec<_> = values.map(|cell| ByteArray::from(&*names[cell as usize])).collect();
                 sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
         };
         sink.close()?;
     }
     Ok(group.close().map(drop)?)
+}
+
+fn signed(value: i128) -> Result<i64, Refusal> {
+    let detail = "a count needs over 63 bits, which its column in Parquet cannot hold; ask for CSV";
+    value.try_into().map_err(|_| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }
 
 fn decimal(value: i128) -> Result<FixedLenByteArray, Refusal> {

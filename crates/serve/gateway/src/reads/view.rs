@@ -34,7 +34,7 @@ impl View {
         let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_columns);
         Ok(Self {
             program,
-            columns: schema.shown_columns().iter().take(shown).map(|it| show(it, stamp, raw)).collect(),
+            columns: schema.shown_columns().iter().take(shown).map(|it| show(it, stamp, raw, false)).collect(),
         })
     }
 
@@ -54,7 +54,10 @@ impl View {
             return Err(Refusal::malformed(format!("the program {} finds no rings", schema.name)));
         }
         let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_ring_columns);
-        Ok(Self { program, columns: schema.group_columns.iter().take(shown).map(|it| show(it, stamp, raw)).collect() })
+        Ok(Self {
+            program,
+            columns: schema.group_columns.iter().take(shown).map(|it| show(it, stamp, raw, true)).collect(),
+        })
     }
 
     /// A row as a JSON object.
@@ -74,13 +77,17 @@ fn find(layout: &Layout, name: &str) -> Result<usize, ReadError> {
     layout.program(name).ok_or_else(|| ReadError::UnknownProgram(name.into()))
 }
 
-fn show(column: &programs::Column, stamp: Stamp, raw: bool) -> Column {
+fn show(column: &programs::Column, stamp: Stamp, raw: bool, is_of_groups: bool) -> Column {
     let form = match column.meaning {
         Meaning::Share { one } if !raw => Form::Over(one as f64 * stamp.vertices as f64),
         Meaning::Fraction { one } if !raw => Form::Over(one as f64),
         Meaning::Optional if !raw => Form::Optional,
         Meaning::Boolean if !raw => Form::Boolean,
-        _ => Form::Integer,
+        Meaning::Id => Form::Unsigned,
+        // Nothing is then shown as the greatest `u64`.
+        Meaning::Optional => Form::Wide,
+        _ if is_of_groups || column.fits_i64() => Form::Count,
+        _ => Form::Wide,
     };
     Column { name: column.name.clone(), form }
 }
@@ -94,7 +101,7 @@ impl Serialize for Object<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut object = serializer.serialize_map(Some(self.columns.len()))?;
         for (column, &value) in self.columns.iter().zip(self.row) {
-            object.serialize_entry(&column.name, &JsonCell(column.form, value))?;
+            object.serialize_entry(&column.name, &JsonCell(&column.form, value))?;
         }
         object.end()
     }

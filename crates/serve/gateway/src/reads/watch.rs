@@ -53,7 +53,7 @@ impl Watch {
         let value_max = match (score, watched.meaning) {
             (Some(score), _) if score.score == watched.name => score.score_max,
             (_, Meaning::Boolean) => 1,
-            _ => u64::MAX >> (64 - 8 * watched.bytes),
+            _ => schema.ceiling(column).unwrap_or(u64::MAX >> (64 - 8 * watched.bytes)),
         };
         if !(1..=value_max).contains(&subscription.threshold) {
             return Err(Refusal::malformed(format!("threshold is from 1 to {value_max}")));

@@ -1,6 +1,5 @@
 //! Whole tables of one superstep, which the workers hold still while later ones go on.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -10,20 +9,22 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{
-    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Stamped, TIME_RESOLUTION_HEADER,
-    UNSCORED_HEADER, Wanted,
+    COMPLETE_COLUMN, Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Stamped,
+    TIME_RESOLUTION_HEADER, UNSCORED_HEADER, Wanted,
 };
 use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
 use tidewater_model::{Activity, ActivityTotals, Window};
 use tidewater_programs::Meaning;
+use tidewater_query::Plan;
+use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
-use crate::reads::download::Download;
+use crate::reads::download::{Download, Table};
 use crate::reads::floors::Floored;
 use crate::reads::pins::{Moment, Pins};
 use crate::reads::table::{Column, Form, push_bytes};
@@ -40,6 +41,7 @@ const NOTES_AT_ONCE: usize = 1_024;
 ///
 /// Rows come in any order, except in the ring list. An export that cannot be finished breaks the connection.
 /// The results of a program that has reached its limit on rounds have one more column, `converged`, which is 0.
+/// If any row's counts have reached a cap, there is a column `complete`, which is 0 in those rows.
 #[utoipa::path(get, path = "/v1/export/{table}", tag = "Reads",
     params(("table" = inline(Export), Path), ExportOptions, Wanted),
     responses((status = OK, description = "The table", content((String = "text/csv"), ("application/vnd.apache.parquet")))),
@@ -58,10 +60,14 @@ pub async fn export(
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
-    let download = Download::admit(pins, account, moment).await?;
+    let download = Download::admit(pins, Arc::clone(&account), moment).await?;
     let pin = download.pin().clone();
-    let (columns, pages) = cells(&pin, &scorers, table, &options)?;
-    let response = download.begin(options.format, columns, ready(Ok(pages.err_into().boxed()))).await?;
+    let contents = async {
+        let is_complete = is_complete(&pin, table, options.program.as_deref(), &account).await?;
+        let (columns, pages) = cells(&pin, &scorers, table, &options, is_complete)?;
+        Ok(Table { columns, pages: pages.err_into().boxed(), is_complete })
+    };
+    let response = download.begin(options.format, contents).await?;
     let action = Action::Export { table: table.name(), superstep: pin.stamp().superstep };
     security.audit().record(&caller, vec![action]).await?;
     let resolution = (table == Export::Edges).then(|| [(TIME_RESOLUTION_HEADER, time_resolution(&pin).to_string())]);
@@ -75,15 +81,33 @@ fn leaves_hubs_unscored(pin: &Pin, program: Option<&str>) -> bool {
     program.is_some_and(|program| layout.schemas[program].columns.iter().any(|it| it.meaning == Meaning::Unscored))
 }
 
+/// Whether no row has reached a cap, which must be known before the first is sent.
+async fn is_complete(pin: &Pin, table: Export, program: Option<&str>, account: &Arc<Account>) -> Result<bool, Refusal> {
+    let layout = pin.layout();
+    let schema = program.map_or(Some(0), |name| layout.program(name)).map(|program| &layout.schemas[program]);
+    let sql = match (table, schema) {
+        (Export::Activity, _) => "SELECT kind FROM links".into(),
+        (Export::Subscribers, Some(schema)) if !schema.caps().is_empty() => {
+            let columns = Vec::from_iter(schema.columns.iter().map(|it| format!("{}_{}", schema.name, it.name)));
+            format!("SELECT {} FROM subscribers", columns.join(", "))
+        }
+        _ => return Ok(true),
+    };
+    let plan = Plan::of(&sql, pin, Numbering::default()).await?;
+    Ok(tidewater_query::is_complete(&plan, pin, &super::query::memory(account)).await?)
+}
+
 /// A table's columns, and pages of its cells, row after row.
 fn cells(
     pin: &Pin,
     scorers: &Scorers,
     table: Export,
     options: &ExportOptions,
+    is_complete: bool,
 ) -> Result<(Vec<Column>, Pages<u64>), Refusal> {
     let (program, raw) = (options.program.as_deref(), options.raw);
-    let integers = |names: &[&str]| names.iter().map(|name| Column::integer(name)).collect::<Vec<_>>();
+    let ids = |names: &[&str]| Vec::from_iter(names.iter().copied().map(Column::unsigned));
+    let counts = |names: &[&str]| Vec::from_iter(names.iter().copied().map(Column::count));
     Ok(match table {
         Export::Subscribers => {
             let View { program, columns } =
@@ -91,31 +115,38 @@ fn cells(
             let width = columns.len();
             // A column, unlike a header, stays with the rows wherever they are saved.
             let has_converged = pin.stamp().has_converged(program);
-            let warning = integers(if has_converged { &[] } else { &["converged"] });
+            let warning = counts(if has_converged { &[] } else { &["converged"] });
+            let capped = (!is_complete).then(|| pin.layout().schemas[program].clone());
+            let completeness = counts(if is_complete { &[] } else { &[COMPLETE_COLUMN] });
             let pages = flatten(pin.results(), move |cells, result| {
                 cells.push(result.id);
                 cells.extend(&result.rows[program][..width]);
                 cells.extend((!has_converged).then_some(0));
+                cells.extend(capped.as_ref().map(|schema| u64::from(schema.is_complete(&result.rows[program]))));
                 cells.push(result.owner as u64);
             });
-            ([integers(&["id"]), columns, warning, integers(&["worker"])].concat(), pages)
+            ([ids(&["id"]), columns, warning, completeness, counts(&["worker"])].concat(), pages)
         }
         Export::Edges => (
-            integers(&["src", "dst", "weight", "time"]),
+            [ids(&["src", "dst"]), counts(&["weight", "time"])].concat(),
             flatten(pin.edges(), |cells, edge| {
                 cells.extend([edge.src, edge.dst, edge.weight.into(), edge.time.into()])
             }),
         ),
-        Export::Owners => {
-            (integers(&["id", "worker"]), flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])))
-        }
+        Export::Owners => (
+            vec![Column::unsigned("id"), Column::count("worker")],
+            flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])),
+        ),
         Export::Flags | Export::Cleared if options.notes => {
-            (integers(&["subscriber", "note"]), marks_with_notes(pin, table == Export::Cleared))
+            (ids(&["subscriber", "note"]), marks_with_notes(pin, table == Export::Cleared))
         }
         Export::Flags | Export::Cleared => {
-            (integers(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
+            (ids(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
         }
-        Export::Activity => activities(pin, options.format),
+        Export::Activity => {
+            let is_marked = !is_complete && (options.caps || options.format == ExportFormat::Parquet);
+            activities(pin, options.format, is_marked)
+        }
         Export::Rings => {
             let View { program, columns } =
                 View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;
@@ -143,10 +174,12 @@ fn marks_with_notes(pin: &Pin, is_cleared: bool) -> Pages<u64> {
     pages.and_then(with_notes).boxed()
 }
 
-fn activities(pin: &Pin, format: ExportFormat) -> (Vec<Column>, Pages<u64>) {
-    let mut columns = Vec::from_iter(["id"].into_iter().chain(ActivityTotals::NAMES).map(Column::integer));
-    let write_totals = |cells: &mut Vec<u64>, (id, totals): (u64, ActivityTotals)| {
-        cells.extend([id].into_iter().chain(totals.values()))
+fn activities(pin: &Pin, format: ExportFormat, is_marked: bool) -> (Vec<Column>, Pages<u64>) {
+    let counts = ActivityTotals::NAMES.into_iter().chain(is_marked.then_some(COMPLETE_COLUMN)).map(Column::count);
+    let mut columns = Vec::from_iter([Column::unsigned("id")].into_iter().chain(counts));
+    let write_totals = move |cells: &mut Vec<u64>, (id, totals): (u64, ActivityTotals)| {
+        let is_complete = totals.handsets < Activity::HANDSETS_MAX as u64 && totals.cells < Activity::CELLS_MAX as u64;
+        cells.extend([id].into_iter().chain(totals.values()).chain(is_marked.then_some(is_complete.into())))
     };
     if format == ExportFormat::Csv {
         return (columns, flatten(pin.activities(), write_totals));

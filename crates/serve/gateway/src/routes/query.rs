@@ -8,17 +8,20 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use tidewater_api::{ExportFormat, QueryFormat, QueryOptions, Rows, STREAM_TIME_HEADER, Stamped, Statement, Wanted};
+use tidewater_api::{
+    COMPLETE_COLUMN, ExportFormat, QueryFormat, QueryOptions, Rows, STREAM_TIME_HEADER, Stamped, Statement,
+    TIME_RESOLUTION_HEADER, Wanted,
+};
 use tidewater_frontend::Pin;
 use tidewater_protocol::results::Stamp;
-use tidewater_query::{Memory, Plan, Type};
+use tidewater_query::{Answer, Memory, Plan, Type, Value};
 use tidewater_records::Numbering;
 
 use crate::budget::Account;
 use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Upload};
 use crate::limits::{QUERY_BODY, Resource};
-use crate::reads::download::Download;
+use crate::reads::download::{Download, Table, completeness};
 use crate::reads::pins::{Moment, Pins, SharedPin};
 use crate::reads::table::{Column, Encoder, Form, JsonRows, media_type, text_bytes};
 use crate::refusal::Refusal;
@@ -32,7 +35,9 @@ const ENCODED_ROWS: usize = 1024;
 /// Ask in SQL
 ///
 /// One `SELECT`, answered from one superstep. SQL that is malformed or unsupported gets 400, and a query that is over a
-/// budget 422. No answer is cut short: a stream that cannot be finished breaks the connection. The audit log keeps the SQL.
+/// budget, or depends on times or calls that are not kept, 422. An answer that may depend on what a cap has left out has
+/// `"complete": false`, or as a table a last column `complete` of 0. A stream that cannot be finished breaks the
+/// connection. The audit log keeps the SQL.
 #[utoipa::path(post, path = "/v1/query", tag = "Reads", params(QueryOptions, Wanted), request_body = Statement,
     responses((status = OK, description = "The answer",
         content((Stamped<Rows> = "application/json"), (String = "text/csv"), ("application/vnd.apache.parquet")))),
@@ -76,12 +81,17 @@ pub async fn query(
     let pin = download.pin().clone();
     audit(pin.stamp().superstep).await?;
     let plan = Plan::of(&sql, &pin, *numbering).await?;
-    let pages = async { Ok(tidewater_query::stream(&plan, &pin, memory(&caller.account)).await?.err_into().boxed()) };
-    let response = download.begin(format.unwrap_or_default(), columns(&plan), pages).await?;
-    Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], response).into_response())
+    let table = async {
+        let Answer { cells, is_complete } = tidewater_query::stream(&plan, &pin, memory(&caller.account)).await?;
+        let width = plan.columns().len();
+        let pages = cells.map_ok(move |page| if is_complete { page } else { marked(&page, width) });
+        Ok(Table { columns: columns(&plan, is_complete), pages: pages.err_into().boxed(), is_complete })
+    };
+    let response = download.begin(format.unwrap_or_default(), table).await?;
+    Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], resolution(&plan), response).into_response())
 }
 
-fn memory(account: &Arc<Account>) -> Memory {
+pub(super) fn memory(account: &Arc<Account>) -> Memory {
     let account = Arc::clone(account);
     Memory::new(async move { account.queue_for(Resource::LargeQueries).await })
 }
@@ -95,33 +105,48 @@ async fn answer(
     memory: Memory,
 ) -> Result<Response, Refusal> {
     let plan = Plan::of(sql, pin, numbering).await?;
-    let cells = tidewater_query::answer(&plan, pin, &memory).await?;
-    let columns = columns(&plan);
-    let (body_bytes, mut charge) = (text_bytes(&columns, &cells), memory.charge());
+    let Answer { cells, is_complete } = tidewater_query::answer(&plan, pin, &memory).await?;
+    let (width, columns) = (plan.columns().len(), columns(&plan, is_complete || format.is_none()));
+    let (body_bytes, mut charge) = (text_bytes(&columns[..width], &cells), memory.charge());
     charge.set(size_of_val(&cells[..]) + body_bytes).await?;
     let mut body = Vec::with_capacity(body_bytes);
     let (Stamp { superstep, cutoff, .. }, stream_time) = (pin.stamp(), pin.summary().stream_time.time);
-    let stamp = stamp_headers(superstep, cutoff);
+    let (stamp, notes) = (stamp_headers(superstep, cutoff), (completeness(is_complete), resolution(&plan)));
     let Some(format) = format else {
         let names = columns.iter().map(|column| column.name.clone()).collect();
-        let value = Rows { stream_time, columns: names, rows: JsonRows { columns: &columns, cells: &cells } };
+        let (rows, time_resolution_s) = (JsonRows { columns: &columns, cells: &cells }, plan.time_resolution());
+        let value = Rows { stream_time, columns: names, rows, complete: is_complete, time_resolution_s };
         serde_json::to_writer(&mut body, &Stamped { superstep, cutoff, value }).map_err(Refusal::unavailable)?;
-        return Ok((stamp, [(CONTENT_TYPE, "application/json")], body).into_response());
+        return Ok((stamp, notes, [(CONTENT_TYPE, "application/json")], body).into_response());
     };
-    let (pages, mut encoder) = (cells.chunks(ENCODED_ROWS * columns.len()), Encoder::new(format, columns)?);
+    let (pages, mut encoder) = (cells.chunks(ENCODED_ROWS * width), Encoder::new(format, columns)?);
     for page in pages {
-        body.extend_from_slice(&encoder.push(page)?);
+        body.extend_from_slice(&if is_complete { encoder.push(page) } else { encoder.push(&marked(page, width)) }?);
     }
     body.extend_from_slice(&encoder.finish()?);
-    Ok((stamp, [(STREAM_TIME_HEADER, stream_time)], [(CONTENT_TYPE, media_type(format))], body).into_response())
+    Ok((stamp, notes, [(STREAM_TIME_HEADER, stream_time)], [(CONTENT_TYPE, media_type(format))], body).into_response())
 }
 
-fn columns(plan: &Plan) -> Vec<Column> {
+/// A table that is not complete says so in a column, which unlike a header stays with the rows wherever they are saved.
+fn columns(plan: &Plan, is_complete: bool) -> Vec<Column> {
     let form = |shown_as| match shown_as {
         Type::Boolean => Form::Boolean,
-        Type::Unsigned | Type::Id => Form::Integer,
+        Type::Count => Form::Count,
+        Type::Unsigned | Type::Id => Form::Unsigned,
         Type::Integer => Form::Wide,
-        Type::Kind(names) => Form::Name(names),
+        Type::Fraction => Form::Fraction,
+        Type::Kind(names) => Form::Name(names.iter().map(|&name| name.into()).collect()),
+        Type::Text => Form::Name(Arc::clone(plan.texts())),
     };
-    plan.columns().iter().map(|column| Column { name: column.name.clone(), form: form(column.shown_as) }).collect()
+    let columns = plan.columns().iter().map(|column| Column { name: column.name.clone(), form: form(column.shown_as) });
+    columns.chain((!is_complete).then(|| Column::count(COMPLETE_COLUMN))).collect()
+}
+
+/// Some rows, each with a 0 for that column.
+fn marked(cells: &[Value], width: usize) -> Vec<Value> {
+    cells.chunks(width).flat_map(|row| row.iter().copied().chain([0])).collect()
+}
+
+fn resolution(plan: &Plan) -> Option<[(&'static str, u32); 1]> {
+    plan.time_resolution().map(|seconds| [(TIME_RESOLUTION_HEADER, seconds)])
 }

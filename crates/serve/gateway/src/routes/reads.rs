@@ -46,12 +46,16 @@ struct Identified<T> {
     /// The same.
     #[serde(skip_serializing_if = "Clone::clone")]
     scored: bool,
+    /// The same.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    complete: bool,
 }
 
 /// One subscriber's results
 ///
 /// The fields after `id` are the program's columns, and `"converged": false` if it has reached its limit on rounds.
-/// A hub has `"scored": false` under a model that does not score hubs. A 404 also names its superstep.
+/// A hub has `"scored": false` under a model that does not score hubs, and a number whose counts have reached a cap
+/// `"complete": false`. A 404 also names its superstep.
 #[utoipa::path(get, path = "/v1/subscribers/{id}", tag = "Reads", params(("id" = u64, Path), Choice, Wanted),
     responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
 )]
@@ -67,8 +71,9 @@ pub async fn subscriber(
     let view = View::of_vertices(control, &layout, stamp, &scorers, program.as_deref(), raw)?;
     let found = value.ok_or(InquiryError::UnknownSubscriber(stamp))?;
     let row = &found.rows[view.program];
-    let (results, scored) = (view.object(row), layout.schemas[view.program].is_scored(row));
-    Ok(stamped(stamp, Identified { id, results, converged: stamp.has_converged(view.program), scored }))
+    let (results, schema) = (view.object(row), &layout.schemas[view.program]);
+    let (scored, complete) = (schema.is_scored(row), schema.is_complete(row));
+    Ok(stamped(stamp, Identified { id, results, converged: stamp.has_converged(view.program), scored, complete }))
 }
 
 /// How much of the list.

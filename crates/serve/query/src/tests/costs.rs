@@ -33,7 +33,20 @@ const CONDITIONS: [&str; 14] = [
     "(?) = (?)",
     "starts_with(#, '44')",
 ];
-const VALUES: [&str; 9] = ["score", "depth", "7", "(#)", "-(#)", "(#{+#})", "(#%#)", "(?)", "key('{a}')"];
+const VALUES: [&str; 12] = [
+    "score",
+    "depth",
+    "7",
+    "(#)",
+    "CASE WHEN ? THEN #{ WHEN ? THEN #} END",
+    "coalesce(#{,#})",
+    "(#/2.5>#)",
+    "-(#)",
+    "(#{+#})",
+    "(#%#)",
+    "(?)",
+    "key('{a}')",
+];
 const SUBQUERIES: [&str; 4] = [
     "SELECT id FROM subscribers",
     "SELECT # FROM subscribers WHERE ?",
@@ -94,7 +107,7 @@ fn the_work_and_memory_of_planning_grow_only_with_a_statements_length() {
             let cost = measure(|| {
                 is_planned = match is_rule {
                     true => crate::rule::plan(&sql, &catalog).is_ok(),
-                    false => parse_query(&sql).and_then(|query| Planner::new(&catalog).statement(&query)).is_ok(),
+                    false => parse_query(&sql).and_then(|query| Planner::new(&catalog, &sql).statement(&query)).is_ok(),
                 };
             });
             (sql, cost, is_planned)

@@ -25,5 +25,5 @@ fn edges_are_read_in_full_if_the_list_of_a_callees_callers_does_not_fit_in_memor
         held.set(LARGE_BYTES_MAX - (16 << 10)).await?;
         answer(&plan, &pin, &memory).await
     });
-    assert_eq!(cells.unwrap(), [2_000, 60]);
+    assert_eq!(cells.unwrap().cells, [2_000, 60]);
 }

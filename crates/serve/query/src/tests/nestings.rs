@@ -3,7 +3,7 @@
 use super::*;
 
 /// What may stand before and after an expression.
-pub(super) const NESTINGS: [(&str, &str); 26] = [
+pub(super) const NESTINGS: [(&str, &str); 30] = [
     ("(", ")"),
     ("NOT ", ""),
     ("NOT(", ")"),
@@ -30,6 +30,10 @@ pub(super) const NESTINGS: [(&str, &str); 26] = [
     ("1 BETWEEN ", " AND 2"),
     ("1 = ALL(", ")"),
     ("", " IS NULL"),
+    ("CASE WHEN ", " THEN true END"),
+    ("CASE ", " WHEN 1 THEN true WHEN 0 THEN false END"),
+    ("CASE(", ")"),
+    ("(1.5 / (", ") > 1)"),
 ];
 
 #[test]

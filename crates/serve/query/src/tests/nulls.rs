@@ -35,9 +35,9 @@ fn a_null_meets_no_condition_unless_its_value_could_not_matter() {
 
 #[test]
 fn aggregates_pass_over_nulls_and_orders_put_them_last() {
-    let aggregates = "SELECT count(*), count(depth + 0), count(DISTINCT depth), sum(depth), avg(depth), min(depth), \
+    let aggregates = "SELECT count(*), count(depth + 0), count(DISTINCT depth), sum(depth), avg(depth) = 2.5, min(depth), \
                       max(depth) FROM subscribers";
-    assert_eq!(answer(aggregates), [3, 2, 2, 5, 2, 1, 4]);
+    assert_eq!(answer(aggregates), [3, 2, 2, 5, 1, 1, 4]);
     assert_eq!(answer(&format!("{aggregates} WHERE id > 4")), [1, 0, 0, NULL, NULL, NULL, NULL]);
     assert_eq!(answer(&format!("{aggregates} WHERE false")), [0, 0, 0, NULL, NULL, NULL, NULL]);
     assert_eq!(answer("SELECT depth FROM subscribers ORDER BY depth DESC"), [4, 1, NULL]);
@@ -54,7 +54,7 @@ fn a_score_that_was_not_given_is_null() {
 
 #[test]
 fn without_a_window_first_times_are_shown_but_not_compared() {
-    let catalog = Catalog { has_window: false, ..catalog() };
+    let catalog = Catalog { window: None, ..catalog() };
     assert!(plan("SELECT first_time FROM edges WHERE first_time IS NULL", &catalog).is_ok());
     for rest in [
         "WHERE first_time >= stream_time() - 9",

@@ -38,6 +38,11 @@ pub enum ScannedTable {
     Calls,
     /// Handsets and cells, at their users' owners: the user, being a handset, the key, and the time of the last use.
     Links,
+    /// Calls that count in the window but are missing from `Calls`, as at most two rows for each caller: the caller,
+    /// being left out by the cap and not for their age, and the latest time that they may have.
+    OmittedCalls,
+    /// The same for `Links`, as one row for each kind that is at its cap: the user, and being a handset.
+    OmittedLinks,
 }
 
 impl ScannedTable {

@@ -90,7 +90,7 @@ impl Published {
         let columns = reference.columns().len();
         let has_converged = Cell::new(true);
         let result = |row: &[u64]| {
-            has_converged.set(row.len() == columns + 2);
+            has_converged.set(row.len() == columns + 2 || !reference.schema.caps().is_empty());
             Some((row[0], padded(&row[1..=columns])))
         };
         let rows = table(pin, Export::Subscribers, Some(name), columns + 2, result).await?;
@@ -115,7 +115,7 @@ async fn table<T>(
     let download = pin.export(table, &options).await.with_context(failed)?;
     ensure!(download.stamp()? == pin.stamp, "a pinned export came from another superstep");
     let (mut rows, mut malformed) = (Vec::new(), 0);
-    // The results of a program that has not converged have one more column, which says so.
+    // The results of a program that has not converged, or has reached a cap, have one more column, which says so.
     let widths = width..=width + usize::from(table == Export::Subscribers);
     let visit = |row: &[u64]| match Some(row).filter(|row| widths.contains(&row.len())).and_then(&convert) {
         Some(row) => rows.push(row),

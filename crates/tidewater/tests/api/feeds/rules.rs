@@ -3,7 +3,7 @@
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rules_feed_names_its_rule_and_sends_every_match_after_a_gap() {
+async fn a_rules_feed_names_its_rule_and_sends_every_match_at_first_and_after_a_gap() {
     let kafka = Kafka::start();
     let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud"]).await;
     kafka.create("alerts", 1).await;
@@ -13,7 +13,8 @@ async fn a_rules_feed_names_its_rule_and_sends_every_match_after_a_gap() {
     apply(&cluster, "before", &[insert(1, 2, 1, 70), Change::Flag(5)]).await;
 
     let first = feed("marked");
-    wait_for("the feed to begin", || first.output().contains("sending the alerts").then_some(()));
+    let present = next().await;
+    assert_eq!([&present["id"], &present["matches"], &present["catch_up"]], [&json!(5), &json!(true), &json!(true)]);
     let cutoff = apply(&cluster, "after", &[Change::Flag(6)]).await;
     let alert = next().await;
     let mut expected = json!({

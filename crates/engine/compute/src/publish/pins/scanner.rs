@@ -1,7 +1,7 @@
 //! One worker's part of a query: it reads a pinned superstep's rows into batches, and feeds them to a pipeline.
 
 use tidewater_graph::{Graph, Slot};
-use tidewater_model::CallKind;
+use tidewater_model::{Activity, CallKind, RecentCall, Time};
 use tidewater_programs::ABSENT;
 use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
 use tidewater_scan::{Batch, Execution, Expr, OverBudget, Value};
@@ -150,7 +150,7 @@ impl Scanner {
             let skipped = if place == cursor.0 { cursor.1 } else { 0 };
             let wanted = skipped..skipped + VERTEX_BATCHES_MAX * size;
             let before = rows.len();
-            self.read_vertex(graph, slot, wanted.clone(), &mut rows);
+            self.read_vertex(pinned, slot, wanted.clone(), &mut rows);
             if rows.len() - before == wanted.len() {
                 next = Some(Cursor(place, wanted.end));
                 break;
@@ -181,7 +181,8 @@ impl Scanner {
     }
 
     /// Appends the `wanted` of one vertex's rows.
-    fn read_vertex(&self, graph: &Graph, slot: Slot, wanted: std::ops::Range<usize>, rows: &mut Vec<GraphRow>) {
+    fn read_vertex(&self, pinned: &Pinned, slot: Slot, wanted: std::ops::Range<usize>, rows: &mut Vec<GraphRow>) {
+        let graph = &pinned.graph;
         let id = graph.id(slot);
         let last_column = self.columns.last().copied().unwrap_or(0);
         match self.scan.table {
@@ -197,6 +198,17 @@ impl Scanner {
                 let links = activity.cells().map(|cell| (0, cell)).chain(activity.handsets().map(|imei| (1, imei)));
                 let links = links.skip(wanted.start).take(wanted.len());
                 rows.extend(links.map(|(kind, link)| [id, kind, link.value, link.time.into(), 0, 0]));
+            }
+            ScannedTable::OmittedCalls => {
+                let omitted = omitted_calls(graph.activity(slot), pinned.published.summary.stream_time.time);
+                let omitted = omitted.skip(wanted.start).take(wanted.len());
+                rows.extend(omitted.map(|(is_capped, latest)| [id, is_capped.into(), latest.into(), 0, 0, 0]));
+            }
+            ScannedTable::OmittedLinks => {
+                let activity = graph.activity(slot);
+                let kinds = [(0, activity.has_all_cells()), (1, activity.has_all_handsets())];
+                let capped = kinds.into_iter().filter(|(_, has_all)| !has_all).skip(wanted.start).take(wanted.len());
+                rows.extend(capped.map(|(kind, _)| [id, kind, 0, 0, 0, 0]));
             }
             ScannedTable::EdgesByCallee => {
                 let callers = graph.neighbours(slot).filter(|(_, weights)| weights.received > 0);
@@ -219,6 +231,27 @@ impl Scanner {
             }
         }
     }
+}
+
+/// The rows of [`ScannedTable::OmittedCalls`]. Buckets count every call by its hour of the day, so what they have beyond
+/// the recent calls is what those lack.
+fn omitted_calls(activity: Activity<'_>, now: Time) -> impl Iterator<Item = (bool, Time)> {
+    const HOUR: Time = 3600;
+    let (window, hour_of_day) = (activity.window(), |time: Time| (time / HOUR % 24) as usize);
+    let tick = |time| window.last_tick(activity.caller(), time);
+    let latest_in_each = activity.buckets().filter_map(|(start, bucket)| {
+        let mut omitted = bucket.records_by_hour;
+        for call in activity.recent().filter(|call| tick(call.time) == tick(start)) {
+            omitted[hour_of_day(call.time)] = omitted[hour_of_day(call.time)].saturating_sub(1);
+        }
+        let end = start.saturating_add(window.step() - 1).min(now);
+        let ends_of_hours = std::iter::successors(Some(end), |time| (time / HOUR * HOUR).checked_sub(1));
+        ends_of_hours.take(omitted.len()).find(|&time| omitted[hour_of_day(time)] > 0)
+    });
+    let latest = latest_in_each.max();
+    let capped = latest.filter(|_| !activity.has_all_recent()).map(|latest| (true, latest));
+    let aged = latest.zip(now.checked_sub(RecentCall::SECONDS)).map(|(latest, limit)| (false, latest.min(limit)));
+    capped.into_iter().chain(aged)
 }
 
 #[cfg(test)]

@@ -1,0 +1,152 @@
+"""What a cluster rounds, forgets or caps, held against DuckDB on every call that was sent."""
+
+import io
+import json
+import random
+import subprocess
+import time
+import warnings
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+import duckdb
+import pandas as pd
+import pytest
+import urllib3
+from conftest import BINARY, Cluster
+
+import tidewater
+from tidewater import Insert, tables
+
+NOW, HOUR, DAY = int(time.time()) - 60, 3_600, 86_400
+BUSY, ROAMER, QUIET, CALLEE = 77, 78, 79, 500
+TRUTH = f"""
+    CREATE MACRO stream_time() AS {NOW};
+    CREATE VIEW calls AS SELECT * FROM sent;
+    CREATE VIEW edges AS SELECT src, dst, count(*) AS weight, max(time) AS time, min(time) AS first_time
+        FROM sent GROUP BY src, dst;
+    CREATE VIEW links AS SELECT src AS subscriber, 'imei' AS kind, imei AS value, max(time) AS time FROM sent GROUP BY ALL
+        UNION SELECT src, 'cell', cell, max(time) FROM sent GROUP BY ALL;
+    CREATE VIEW subscribers AS SELECT id, count(DISTINCT imei) AS handsets, count(DISTINCT cell) AS cells,
+        count(*) FILTER (time + duration + 3600 > {NOW}) AS hour_calls,
+        coalesce(sum(duration) FILTER (time + duration + 3600 > {NOW}), 0) AS hour_seconds
+        FROM (SELECT src AS id FROM sent UNION SELECT dst FROM sent) LEFT JOIN sent ON src = id GROUP BY id
+"""
+
+
+def call(src: int, dst: int, age: int, duration: int = 0, imei: int = 1, cell: int = 1) -> Insert:
+    return Insert(src, dst, time=NOW - age, duration=duration, imei=imei, cell=cell)
+
+
+def history() -> list[Insert]:
+    draw = random.Random(1)
+    ages = [0, 600, HOUR - 1, HOUR, HOUR + 1, 3 * HOUR, DAY, 3 * DAY, 6 * DAY]
+    return [
+        *(call(QUIET, CALLEE, age, 30) for age in (0, 60)),
+        *(call(BUSY, 1_000 + n, n % 900, n % 3) for n in range(1_500)),
+        *(call(ROAMER, CALLEE, n * HOUR, 5, imei=1 + n, cell=1 + n % 12) for n in range(40)),
+        *(call(src, CALLEE + n, draw.choice(ages), draw.choice([0, 9_000])) for src in range(1, 30) for n in range(3)),
+    ]
+
+
+def loaded(start: Callable[..., Cluster]) -> Cluster:
+    cluster = start("--window", "7d", "--programs", "degrees,activity,recent")
+    client = cluster.client()
+    client.write(history())
+    client.status()
+    return cluster
+
+
+def question(draw: random.Random) -> str:
+    ago = draw.choice([0, 300, HOUR - 1, HOUR, HOUR + 1, 2 * HOUR, DAY, 2 * DAY + 5, 5 * DAY, 9 * DAY])
+    when = f"{draw.choice(['<', '<=', '>', '>=', '=', '<>'])} stream_time() - {ago}"
+    who = draw.choice(["> 0", "< 30", *(f"= {id}" for id in (BUSY, ROAMER, QUIET, *draw.sample(range(1, 30), 4)))])
+    when_called, kind = draw.choice(["time", "first_time"]), draw.choice(["'imei'", "'cell'"])
+    count = draw.choice(["handsets", "cells", "hour_calls", "hour_seconds"])
+    many = f"{draw.choice(['<', '>=', '>', '='])} {draw.choice([1, 8, 12, 16, 40, 1_024, 1_200, 1_500])}"
+    return draw.choice(
+        [
+            f"SELECT count(*) FROM edges WHERE src {who} AND {when_called} {when}",
+            f"SELECT sum(CASE WHEN {when_called} {when} THEN weight END) FROM edges WHERE src {who}",
+            f"SELECT src FROM edges WHERE src {who} GROUP BY src HAVING {draw.choice(['min', 'max'])}(time) {when}",
+            f"SELECT dst FROM edges WHERE src {who} ORDER BY {when_called} DESC, dst LIMIT 1",
+            f"SELECT count(*), avg(duration) FROM calls WHERE src {who} AND time {when}",
+            f"SELECT src FROM calls WHERE src {who} AND NOT time {when} GROUP BY src",
+            f"SELECT count(CASE WHEN time {when} THEN 1 END) FROM calls WHERE src {who}",
+            f"SELECT src FROM calls WHERE src {who} GROUP BY src HAVING max(time) {when}",
+            f"SELECT time % 60, count(*) FROM calls WHERE src {who} GROUP BY 1",
+            f"SELECT count(*) FROM links WHERE subscriber {who} AND kind = {kind}",
+            f"SELECT subscriber FROM links WHERE subscriber {who} AND kind = {kind} AND value = {draw.randint(1, 40)}",
+            f"SELECT value FROM links WHERE subscriber {who} AND time {when}",
+            f"SELECT sum({count}) FROM subscribers WHERE id {who}",
+            f"SELECT count(*) FROM subscribers WHERE id {who} AND {count} {many}",
+            f"SELECT count(*) FROM edges WHERE src IN (SELECT id FROM subscribers WHERE {count} {many})",
+        ]
+    )
+
+
+def test_an_answer_is_that_of_all_calls_or_is_refused_or_says_that_it_is_not_complete(
+    start: Callable[..., Cluster],
+) -> None:
+    client, truth = loaded(start).client(), duckdb.connect(config={"threads": 1})
+    truth.register("sent", tables.to_arrow(history()))
+    truth.execute(TRUTH)
+    outcomes = Counter[str]()
+    warnings.simplefilter("ignore", tidewater.IncompleteWarning)
+    for seed in range(700):
+        sql = question(random.Random(seed))
+        try:
+            answer = client.query(sql)
+        except tidewater.Refused as refusal:
+            assert any(words in str(refusal) for words in ("time_max", "no longer has", "stops counting")), sql
+            outcomes["refused"] += 1
+            continue
+        outcomes["exact" if answer.complete else "marked"] += 1
+        assert not answer.complete or Counter(map(tuple, answer.rows)) == Counter(truth.execute(sql).fetchall()), sql
+    assert outcomes["exact"] > 200 and min(outcomes["refused"], outcomes["marked"]) > 30, outcomes
+
+    true_times = {(src, dst): when for src, dst, when in truth.execute("SELECT src, dst, time FROM edges").fetchall()}
+    bounds = client.query("SELECT src, dst, time_min, time_max FROM edges").rows
+    assert all(low <= true_times[src, dst] <= high < low + DAY for src, dst, low, high in bounds)
+    assert client.query("SELECT time FROM edges LIMIT 1").time_resolution_s == DAY
+
+
+def test_every_interface_tells_a_cap_from_a_total_and_gives_counts_that_can_be_subtracted(
+    start: Callable[..., Cluster],
+) -> None:
+    cluster = loaded(start)
+    client, url = cluster.client(), cluster.urls[0]
+
+    def command(*arguments: str) -> pd.DataFrame:
+        return pd.read_csv(io.BytesIO(subprocess.check_output([BINARY, *arguments, "--url", url])))
+
+    def ask(path: str, body: object = None) -> Any:
+        return json.loads(urllib3.request("POST" if body else "GET", f"{url}/v1/{path}", json=body).data)
+
+    for id, is_capped in [(BUSY, True), (QUIET, False)]:
+        for stream in [[], ["--stream"]]:
+            frame = command("query", f"SELECT dst FROM calls WHERE src = {id}", *stream)
+            assert list(frame) == ["dst", "complete"][: 1 + is_capped] and not frame.iloc[:, 1:].any(axis=None)
+        found = ask("lookup?program=recent", {"ids": [id]})["subscribers"][0]
+        assert [it.get("complete", True) for it in (found, ask(f"subscribers/{id}?program=recent"))] == [
+            not is_capped
+        ] * 2
+    with pytest.warns(tidewater.IncompleteWarning):
+        client.query("SELECT count(*) FROM calls")
+    assert client.query("SELECT id FROM subscribers WHERE recent_capped OR activity_capped").rows == [[BUSY], [ROAMER]]
+    for frame, capped in [
+        (client.export("subscribers", program="recent").to_pandas(), BUSY),
+        (client.export("activity").to_pandas(), ROAMER),
+        (command("export", "subscribers", "--program", "activity"), ROAMER),
+        (command("export", "activity"), ROAMER),
+    ]:
+        assert list(frame.id[frame.complete == 0]) == [capped]
+    assert ask("alerts?program=recent&column=hour_calls&threshold=1025")["status"] == 400
+
+    answer = urllib3.request("POST", f"{url}/v1/query?format=parquet", json={"sql": "SELECT * FROM calls"})
+    frames = [client.export(table).to_pandas() for table in ("subscribers", "edges", "activity", "owners")]
+    for frame in [*frames, pd.read_parquet(io.BytesIO(answer.data))]:
+        assert set(frame.select_dtypes("uint64")) == set(frame) & {"id", "src", "dst"}
+    degrees = frames[0].set_index("id")
+    assert (degrees.out_degree - degrees.in_degree)[1_000] == -1
