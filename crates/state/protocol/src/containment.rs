@@ -18,7 +18,16 @@ use crate::control::{Cause, SwitchOff};
 use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
-const OWN_CRATES: [&str; 8] = ["cluster", "compute", "coordinator", "frontend", "graph", "host", "protocol", "worker"];
+const OWN_CRATES: [&str; 8] = [
+    "base/host",
+    "engine/compute",
+    "engine/graph",
+    "engine/worker",
+    "serve/coordinator",
+    "serve/frontend",
+    "state/cluster",
+    "state/protocol",
+];
 
 static ABORTS: AtomicBool = AtomicBool::new(false);
 
@@ -43,7 +52,7 @@ enum Origin {
 
 impl Origin {
     fn of(location: &Location) -> Self {
-        let crates = Path::new(file!()).ancestors().nth(3).unwrap_or(Path::new(""));
+        let crates = Path::new(file!()).ancestors().nth(4).unwrap_or(Path::new(""));
         if location.file() == file!() {
             Self::Rule
         } else if OWN_CRATES.iter().any(|name| Path::new(location.file()).starts_with(crates.join(name).join("src"))) {
@@ -189,6 +198,13 @@ mod tests {
 
     fn goes_on_unwinding<T>(work: impl FnOnce() -> T) -> bool {
         panic::catch_unwind(AssertUnwindSafe(|| drop(contain(work)))).is_err()
+    }
+
+    #[test]
+    fn each_of_the_engines_crates_is_where_it_is_looked_for() {
+        for name in OWN_CRATES {
+            assert!(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(name).join("src").is_dir(), "{name}");
+        }
     }
 
     #[test]
