@@ -9,17 +9,10 @@ use xshell::{Shell, cmd};
 use crate::parallel;
 
 const CALLS: &str = "target/calls";
-const CORES_PER_RUN: usize = 4;
+const CORES_PER_RUN: usize = 2;
 
-/// The arguments of each run.
+/// The arguments of each run, the longest first.
 const RUNS: &[&[&str]] = &[
-    &["bad-input"],
-    &[CALLS, "--workers", "1"],
-    &[CALLS, "--workers", "4", "--require", "moves>=1"],
-    &[CALLS, "--workers", "13", "--require", "moves>=1"],
-    &[CALLS, "--workers", "5", "--window", "200000", "--sliding"],
-    &["sliding", "--workers", "5"],
-    &[CALLS, "--workers", "4", "--faults", "crash"],
     &[
         CALLS,
         "--replicas",
@@ -31,6 +24,13 @@ const RUNS: &[&[&str]] = &[
         "kill:worker,freeze:worker,slow:worker,kill:replica",
     ],
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
+    &[CALLS, "--workers", "1"],
+    &[CALLS, "--workers", "4", "--require", "moves>=1"],
+    &[CALLS, "--workers", "13", "--require", "moves>=1"],
+    &[CALLS, "--workers", "5", "--window", "200000", "--sliding"],
+    &["sliding", "--workers", "5"],
+    &[CALLS, "--workers", "4", "--faults", "crash"],
+    &["bad-input"],
 ];
 
 /// Makes the binary that is checked.

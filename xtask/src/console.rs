@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 
 pub fn test(shell: &Shell) -> Result<()> {
     // This makes the binary just as the Rust tests do, so after those it has nothing to compile.
-    cmd!(shell, "cargo test --workspace --locked --no-run --quiet").run()?;
+    crate::rust_tests::build(shell)?;
     let _inside = shell.push_dir("console");
     cmd!(shell, "npm ci --no-audit --no-fund").run()?;
     cmd!(shell, "npm run check").run()?;

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
+const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// A program, and the Debian package that has it.
 const TOOLS: &[(&str, &str)] = &[
@@ -26,15 +27,39 @@ const TOOLS: &[(&str, &str)] = &[
 ];
 
 pub fn missing_tools(shell: &Shell) -> Result<()> {
+    system_tools(shell)?;
+    lint_tools(shell)?;
+    test_tools(shell)
+}
+
+/// What the builds need, and all else that comes ready-made.
+pub fn system_tools(shell: &Shell) -> Result<()> {
     for (command, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if cmd!(shell, "cargo {command} --version").ignore_stderr().read().is_err() {
             cmd!(shell, "rustup component add {component}").run()?;
         }
     }
-    install_packages(shell)?;
-    if cmd!(shell, "cargo deny --version").ignore_stderr().read().is_err() {
-        // Unoptimised, since it runs for seconds and optimising it takes minutes.
-        cmd!(shell, "cargo install --locked --debug {CARGO_DENY}").env("CARGO_PROFILE_DEV_DEBUG", "false").run()?;
+    install_packages(shell)
+}
+
+pub fn lint_tools(shell: &Shell) -> Result<()> {
+    cargo_command(shell, "deny", CARGO_DENY)
+}
+
+/// A test would build the S3 server by itself, but that would starve those that run beside it.
+pub fn test_tools(shell: &Shell) -> Result<()> {
+    let s3_server = std::thread::spawn(tidewater_seaweed::weed);
+    cargo_command(shell, "nextest", NEXTEST)?;
+    ensure!(s3_server.join().is_ok(), "the S3 server could not be built");
+    Ok(())
+}
+
+fn cargo_command(shell: &Shell, name: &str, package: &str) -> Result<()> {
+    if cmd!(shell, "cargo {name} --version").ignore_stderr().read().is_err() {
+        // Unoptimised, since it has little to compute and optimising it takes minutes.
+        cmd!(shell, "cargo install --quiet --locked --debug {package}")
+            .env("CARGO_PROFILE_DEV_DEBUG", "false")
+            .run()?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod acceptance;
 mod architecture;
 mod console;
+mod cores;
 mod install;
 mod licences;
 mod links;

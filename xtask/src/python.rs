@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 
 pub fn check(shell: &Shell) -> Result<()> {
     // This makes the binary just as the Rust tests do, so after those it has nothing to compile.
-    cmd!(shell, "cargo test --workspace --locked --no-run --quiet").run()?;
+    crate::rust_tests::build(shell)?;
     cmd!(shell, "python3 -m venv target/venv").run()?;
     let tools = shell.current_dir().join("target/venv/bin");
     let _inside = shell.push_dir("python");

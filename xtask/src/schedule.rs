@@ -1,86 +1,121 @@
-//! Which stages of `cargo xtask test` run side by side. journal/ci-time.md has the figures.
+//! When each stage of `cargo xtask test` runs, and on which cores. journal/ci-time.md has the figures.
+//!
+//! The builds come first, on all cores. Then the tests that have time limits get most of the cores to themselves, and
+//! all else runs in turn on the rest. A small machine runs one stage at a time.
 
 use std::path::Path;
+use std::sync::Mutex;
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
 use xshell::Shell;
 
-use crate::{acceptance, console, install, open_bugs, parallel, python, root_shell, rust_tests, scratch};
+use crate::cores::Cores;
+use crate::{acceptance, console, install, open_bugs, python, root_shell, rust_tests, scratch};
 
-const CORES_PER_UNTIMED_STAGE: usize = 4;
-const CORES_PER_TIMED_STAGE: usize = 24;
+/// With fewer, the smaller share could not carry one cluster.
+const CORES_TO_SHARE_MIN: usize = 12;
+/// The timed tests' share of the work, so that they end when the others do.
+const TIMED_PERCENT: usize = 66;
 
 /// A name, and the work.
 type Stage<'a> = (&'a str, &'a (dyn Fn(&Shell) -> Result<()> + Sync));
 
 /// Runs every stage, even after one has failed, and names those that failed.
 pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Result<()> {
-    install::missing_tools(shell)?;
+    let (cores, folder) = (Cores::given()?, scratch::folder()?);
+    let run = Run { began: Instant::now(), failures: Mutex::default() };
+    install::system_tools(shell)?;
     shell.remove_path(rust_tests::POST_MORTEMS)?;
 
-    // A busy machine cannot fail these, and each build has long stretches on few cores.
-    let untimed: [Stage; 3] =
-        [("lint", &lint_apart), ("untimed tests", &rust_tests::untimed), ("release build", &acceptance::build)];
-    let mut failures = side_by_side(&untimed, CORES_PER_UNTIMED_STAGE, &std::env::temp_dir())?;
-
-    // These have time limits, but mostly wait. The first takes as long as the others together.
-    let timed: [Stage; 4] = [
-        ("timed tests", &rust_tests::timed),
-        ("fault tests", &rust_tests::faults),
-        ("console", &console::test),
-        ("python", &python::check),
+    let builds: [Stage; 4] = [
+        ("test build", &rust_tests::build),
+        ("release build", &acceptance::build),
+        ("lint", &lint_apart),
+        ("test tools", &install::test_tools),
     ];
-    let folder = scratch::folder()?;
-    let timed_failures = side_by_side(&timed, CORES_PER_TIMED_STAGE, folder.path())?;
-    if !timed_failures.is_empty()
-        && let Err(error) = scratch::keep(shell, folder)
-    {
+    let graphalytics = |shell: &Shell| outside(shell, "graphalytics", graphs, crate::compare_with_graphalytics);
+    let accept = |shell: &Shell| outside(shell, "acceptance", checker, acceptance::run);
+    let timed: [Stage; 1] = [("timed tests", &rust_tests::timed)];
+    let untimed: [Stage; 2] = [("untimed tests", &rust_tests::untimed), ("graphalytics", &graphalytics)];
+    // These have time limits too, but mostly wait.
+    let clients: [Stage; 3] =
+        [("console", &console::test), ("python", &python::check), ("open bugs", &|shell| open_bugs::run(shell, false))];
+    let last: [Stage; 1] = [("acceptance", &accept)];
+
+    let (on_disk, in_memory) = (std::env::temp_dir(), folder.path());
+    if cores.count() < CORES_TO_SHARE_MIN {
+        run.in_turn(&[&builds[..], &untimed].concat(), &on_disk);
+        run.in_turn(&[&timed[..], &clients, &last].concat(), in_memory);
+    } else {
+        let (timed_cores, other_cores) = cores.split(cores.count() * TIMED_PERCENT / 100);
+        run.side_by_side(&builds, &on_disk);
+        thread::scope(|scope| {
+            let timed = scope.spawn(|| timed_cores.confine_this_thread().map(|()| run.in_turn(&timed, in_memory)));
+            other_cores.confine_this_thread()?;
+            run.side_by_side(&clients, in_memory);
+            run.in_turn(&last, &on_disk);
+            run.in_turn(&untimed, &on_disk);
+            timed.join().expect("a stage does not panic")
+        })?;
+    }
+
+    let failures = run.failures.into_inner()?;
+    if failures.is_empty() {
+        return Ok(());
+    }
+    if let Err(error) = scratch::keep(shell, folder) {
         eprintln!("the failed tests' files could not be moved: {error}");
     }
-    failures.extend(timed_failures);
+    eprint!("{}", shell.read_file(rust_tests::POST_MORTEMS).unwrap_or_default());
+    bail!("{}", failures.join("\n"))
+}
 
-    // Each of the rest fills the machine by itself, and has the disk to itself.
-    failures.extend(failure_of(("open bugs", &|shell| open_bugs::run(shell, false))));
-    failures.extend(outside_stage("graphalytics", graphs, crate::compare_with_graphalytics));
-    failures.extend(outside_stage("acceptance", checker, acceptance::run));
-    if !failures.is_empty() {
-        eprint!("{}", shell.read_file(rust_tests::POST_MORTEMS).unwrap_or_default());
-        bail!("{}", failures.join("\n"));
+struct Run {
+    began: Instant,
+    failures: Mutex<Vec<String>>,
+}
+
+impl Run {
+    fn side_by_side(&self, stages: &[Stage], temporary_folder: &Path) {
+        thread::scope(|scope| {
+            for stage in stages.chunks(1) {
+                scope.spawn(|| self.in_turn(stage, temporary_folder));
+            }
+        });
     }
-    Ok(())
+
+    fn in_turn(&self, stages: &[Stage], temporary_folder: &Path) {
+        for (name, work) in stages {
+            let started = Instant::now();
+            eprintln!("==> {name}");
+            let outcome = root_shell().and_then(|shell| {
+                shell.set_var("TMPDIR", temporary_folder);
+                work(&shell)
+            });
+            let (verdict, so_far) = (if outcome.is_ok() { "done" } else { "FAILED" }, self.began.elapsed());
+            eprintln!("==> {name}: {verdict} in {:.0?}, {so_far:.0?} from the start", started.elapsed());
+            if let Err(error) = outcome {
+                self.failures.lock().expect("no panic").push(format!("the {name} stage failed: {error:#}"));
+            }
+        }
+    }
 }
 
 /// Cargo locks the folder that it builds in, so the lints need their own to run beside the tests' build.
 fn lint_apart(shell: &Shell) -> Result<()> {
+    install::lint_tools(shell)?;
     shell.set_var("CARGO_TARGET_DIR", "target/lint");
     crate::lint(shell)
 }
 
-fn side_by_side(stages: &[Stage], cores_per_stage: usize, temporary_folder: &Path) -> Result<Vec<String>> {
-    let run = |&(name, work): &Stage, _| {
-        failure_of((name, &|shell| {
-            shell.set_var("TMPDIR", temporary_folder);
-            work(shell)
-        }))
-    };
-    Ok(parallel::run(stages, cores_per_stage, run)?.into_iter().flatten().collect())
-}
-
-fn failure_of((name, work): Stage) -> Option<String> {
-    let started = Instant::now();
-    eprintln!("==> {name}");
-    let outcome = root_shell().and_then(|shell| work(&shell));
-    eprintln!("==> {name}: {} in {:.0?}", if outcome.is_ok() { "done" } else { "FAILED" }, started.elapsed());
-    outcome.err().map(|error| format!("the {name} stage failed: {error:#}"))
-}
-
-/// A stage that needs something from outside the repository, which a fresh clone does not have.
-fn outside_stage(name: &str, needed: Option<&Path>, work: fn(&Shell, &Path) -> Result<()>) -> Option<String> {
+/// Runs a check that needs something from outside the repository, which a fresh clone does not have.
+fn outside(shell: &Shell, name: &str, needed: Option<&Path>, work: fn(&Shell, &Path) -> Result<()>) -> Result<()> {
     match needed {
-        Some(path) if path.exists() => return failure_of((name, &|shell| work(shell, path))),
+        Some(path) if path.exists() => return work(shell, path),
         Some(path) => eprintln!("==> {name}: NOT RUN, as there is no {}", path.display()),
         None => eprintln!("==> {name}: NOT RUN, as --{name} was not given"),
     }
-    None
+    Ok(())
 }

@@ -16,6 +16,8 @@ pub fn post_mortem(folder: &Path, endings: &[String]) {
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
     let mut lines = vec![format!("--- {test} failed, and nodes had ended {} times", endings.len())];
     lines.extend_from_slice(&endings[endings.len().saturating_sub(ENDINGS_SHOWN)..]);
+    let pressure = fs::read_to_string("/proc/pressure/cpu").unwrap_or_default();
+    lines.extend(pressure.lines().take(1).map(|line| format!("the machine's CPU pressure: {line}")));
     for broker in brokers_under(folder) {
         let view = tidewater_kafka::describe_topics(&broker).unwrap_or_else(|error| error.to_string());
         lines.push(format!("the broker at {broker}: {view}"));

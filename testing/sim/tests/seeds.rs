@@ -2,12 +2,18 @@
 
 use std::num::NonZero;
 use std::process::Command;
+use std::sync::Mutex;
 
 use tidewater_sim::Scenario;
 
 /// Every seed must pass, and between them they must reach each of `reached`.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    let campaign = scenario.campaign(0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get));
+    let campaign = {
+        // A campaign fills the cores that it is given, so the tests of one process take turns.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock();
+        scenario.campaign(0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
+    };
     assert!(campaign.violations.is_empty(), "{campaign}\nReplay one: cargo run -p tidewater-sim -- SCENARIO --seed N");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
