@@ -62,6 +62,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [repairs-in-every-scenario](repairs-in-every-scenario.md) | What every scenario did with repairs on, and which planted bugs were caught |
 | [fencing](fencing.md), [zones](zones.md) | Going on at once without a broker, and without a zone |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
+| [feeds-judged-like-files](feeds-judged-like-files.md) | How a feed finds a misspelt field or a wrong unit before it applies a call, and several calls in one record |
+| [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |

@@ -1,5 +1,7 @@
 //! `tidewater feed`: between a cluster and the user's own Kafka topics.
 
+mod dry_run;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -9,7 +11,8 @@ use tidewater_command::call_fields::CallFields;
 use tidewater_command::connection::Connection;
 use tidewater_command::fatal::fatal;
 use tidewater_command::fields::Fields;
-use tidewater_feed::{AlertFeed, CallFeed, EqualCalls, Figures, Kafka, Mapping, Recovered};
+use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
+use tidewater_model::Imported;
 use tidewater_storage::KafkaSpec;
 
 use crate::monitoring;
@@ -43,12 +46,20 @@ pub struct Calls {
     /// Apply records even if the cluster has them from another --source of this topic, so that they count once for each
     #[arg(long)]
     count_again: bool,
-    /// Calls that an imported file has too are the same calls. Leave them out
+    /// The imported files have all calls of their times. Leave out the topic's calls at those times
     #[arg(long, conflicts_with = "anyway")]
-    same_calls: bool,
-    /// Calls that an imported file has too are different calls. Count them again, and read no file's index
+    skip_imported_times: bool,
+    /// The topic's calls at the times of an imported file are other calls. Count them too
     #[arg(long)]
     anyway: bool,
+    #[arg(long, hide = true)]
+    same_calls: bool,
+    /// Show how the oldest and the latest records would be read, and exit. Nothing is changed, in Kafka or the cluster
+    #[arg(long, conflicts_with = "recover")]
+    dry_run: bool,
+    /// Date a record that has no `time` by Kafka's timestamp, even if another of its fields looks like a time
+    #[arg(long, conflicts_with = "time", help_heading = "Fields")]
+    kafka_time: bool,
     /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
     #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below", "count_again"])]
     recover: bool,
@@ -154,28 +165,39 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         give_up_after,
         accept_holes_below,
         count_again,
-        same_calls,
+        skip_imported_times,
         anyway,
+        same_calls,
+        dry_run,
+        kafka_time,
         recover,
         mut fields,
         call_fields,
     } = calls;
+    ensure!(
+        !same_calls,
+        "a feed no longer compares its calls with the rows of files, so it has no --same-calls. Give \
+         --skip-imported-times to leave out its calls from each file's first row to its last"
+    );
     fields.of_call = call_fields.into();
     // Options that cannot work are refused without waiting for the cluster.
     fields.decoder()?;
     let client = ends.connection.client()?;
+    if dry_run {
+        return dry_run::run(&ends.kafka(), &ends.topic, fields, kafka_time, &client).await;
+    }
     while let Err(error) = fields.region.default_to_clusters(&client).await {
         ensure!(error.downcast_ref().is_some_and(tidewater_client::Error::is_temporary), error);
         tracing::warn!("waiting for the cluster: {error}");
     }
-    let mapping = Mapping(fields.decoder()?);
-    let equal_calls = match (same_calls, anyway) {
-        (true, _) => EqualCalls::LeaveOut,
-        (_, true) => EqualCalls::CountAgain,
-        _ => EqualCalls::Stop,
+    let mapping = Mapping { decoder: fields.decoder()?, trusts_timestamps: kafka_time };
+    let imported = match (skip_imported_times, anyway) {
+        (true, _) => Imported::Skip,
+        (_, true) => Imported::Count,
+        _ => Imported::Refuse,
     };
     if recover {
-        return recover_letters(&ends, &mapping, equal_calls).await;
+        return recover_letters(&ends, &mapping, imported).await;
     }
     let feed = CallFeed {
         kafka: ends.kafka(),
@@ -186,17 +208,24 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         topic: ends.topic,
         give_up_after,
         count_again,
-        equal_calls,
+        imported,
         accept_holes_below: accept_holes_below.into_iter().collect(),
     };
     match feed.run(&ends.connection.client()?, figures).await? {}
 }
 
-async fn recover_letters(ends: &Ends, mapping: &Mapping, equal_calls: EqualCalls) -> Result<()> {
+async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> Result<()> {
     let kafka = Kafka { nominal_group: ends.group.clone().unwrap_or("tidewater-feed".into()), ..ends.kafka() };
-    let Recovered { calls, doubtful, unreadable, ambiguous, needless, foreign } =
-        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, equal_calls).await?;
-    println!("{calls} letters are calls, and the cluster has each of them once.");
+    let Recovered { calls, doubtful, unreadable, ambiguous, needless, old, imported, foreign } =
+        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, imported).await?;
+    let applied = calls.saturating_sub(old + imported);
+    println!("{applied} letters are calls, and the cluster has each of them once.");
+    if old > 0 {
+        println!("{old} more are older than the cluster's window, and count for nothing.");
+    }
+    if imported > 0 {
+        println!("{imported} more were left out, since imported files supply their times.");
+    }
     if needless > 0 {
         println!(
             "{needless} more were left out, since the cluster's own feed reads their records or has skipped them."

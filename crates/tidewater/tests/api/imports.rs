@@ -38,7 +38,8 @@ pub fn relay(cluster: &Cluster, before: impl Fn(&[u8]) + Send + Sync + 'static) 
     let before = Arc::new(before);
     std::thread::spawn(move || {
         for mut importer in listener.incoming().map(Result::unwrap) {
-            let mut gateway = TcpStream::connect(&address).unwrap();
+            // The cluster may be stopped for a while.
+            let Ok(mut gateway) = TcpStream::connect(&address) else { continue };
             let (mut answers, mut back) = (gateway.try_clone().unwrap(), importer.try_clone().unwrap());
             std::thread::spawn(move || (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
             let before = Arc::clone(&before);

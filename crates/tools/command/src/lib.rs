@@ -10,5 +10,6 @@ pub mod fatal;
 pub mod fields;
 pub mod inputs;
 pub mod output;
+pub mod preview;
 pub mod rejects;
 mod tables;

@@ -10,15 +10,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_client::Client;
+use tidewater_model::Imported;
 
 use crate::dead_letters::Findings;
 use crate::follower::Follower;
+use crate::inserts::CallWriter;
 use crate::kafka::RETRY_PAUSE;
 use crate::ledger::Ledger;
 use crate::prefetch::within_memory;
 use crate::recovery::{Recovered, Recovery};
+use crate::scrutiny::Scrutiny;
 use crate::topic::Topic;
-use crate::{EqualCalls, Error, Figures, Kafka, Mapping};
+use crate::{Error, Figures, Kafka, Mapping};
 
 const MEASURE_LAG_EVERY: Duration = Duration::from_secs(5);
 
@@ -42,8 +45,8 @@ pub struct CallFeed {
     pub accept_holes_below: BTreeMap<i32, u64>,
     /// Whether to apply records that the cluster has from another source of the topic. Otherwise the feed stops.
     pub count_again: bool,
-    /// What to do with a call that an imported file has too.
-    pub equal_calls: EqualCalls,
+    /// What becomes of calls at the times of an imported file. If they are refused, the feed stops.
+    pub imported: Imported,
     /// How to read a record.
     pub mapping: Mapping,
 }
@@ -70,8 +73,9 @@ impl CallFeed {
 
     async fn feed(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
         let (findings, mut is_first_refusal) = (Findings::default(), true);
+        let scrutiny = Scrutiny::new(&self.kafka, &self.topic, &self.mapping, true);
         loop {
-            let Err(error) = within_memory(async || self.follow(client, figures, &findings).await).await;
+            let Err(error) = within_memory(async || self.follow(client, figures, &findings, &scrutiny).await).await;
             if error.is_overtaken() {
                 tracing::warn!("beginning again from where the cluster stands: {error}");
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -82,7 +86,7 @@ impl CallFeed {
             }
             if std::mem::take(&mut is_first_refusal) {
                 // The mapping may have been mended, and the letters that it can now read make room.
-                let tried = try_letters(&mut self.recovery(client).await?, &findings).await;
+                let tried = try_letters(&mut self.recovery(client, &scrutiny).await?, &findings).await;
                 tried.map_err(|error| self.advise(error, &findings))?;
             } else if !self.give_up_for_room(client, &findings).await? {
                 return Err(self.advise(error, &findings));
@@ -102,21 +106,27 @@ impl CallFeed {
         }
         for (partition, standing) in standings.into_iter().filter(|(_, it)| it.gaps >= gaps / count as u64) {
             tracing::warn!("giving up the dead letters of partition {partition}, as the budget of gaps is used up");
-            ledger.give_up(partition, 0..standing.read_below).await?;
+            ledger.give_up(partition, 0..standing.read_below, standing.has_rows).await?;
         }
         Ok(ledger.standings((0..).take(count)).await?.values().map(|it| it.gaps).sum::<u64>() < gaps)
     }
 
     /// Follows the topic, and beside it the dead letters, of which an earlier mapping or a backup may have left some.
-    async fn follow(&self, client: &Client, figures: &Figures, findings: &Findings) -> Result<Infallible, Error> {
-        let first = Follower::start(self, client, figures, findings).await?;
+    async fn follow(
+        &self,
+        client: &Client,
+        figures: &Figures,
+        findings: &Findings,
+        scrutiny: &Scrutiny<'_>,
+    ) -> Result<Infallible, Error> {
+        let first = Follower::start(self, client, figures, findings, scrutiny).await?;
         let calls = async {
             first.run().await?;
             loop {
-                Follower::start(self, client, figures, findings).await?.run().await?;
+                Follower::start(self, client, figures, findings, scrutiny).await?.run().await?;
             }
         };
-        let mut recovery = self.recovery(client).await?;
+        let mut recovery = self.recovery(client, scrutiny).await?;
         let letters = async {
             let Recovered { calls, doubtful, unreadable, .. } = try_letters(&mut recovery, findings).await?;
             tracing::info!(
@@ -136,8 +146,9 @@ impl CallFeed {
         }
     }
 
-    async fn recovery<'a>(&'a self, client: &'a Client) -> Result<Recovery<'a>, Error> {
-        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, self.equal_calls, Some(self)).await
+    async fn recovery<'a>(&'a self, client: &'a Client, scrutiny: &'a Scrutiny<'a>) -> Result<Recovery<'a>, Error> {
+        let writer = CallWriter { client, imported: self.imported };
+        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, writer, scrutiny, Some(self)).await
     }
 
     fn advise(&self, error: Error, findings: &Findings) -> Error {

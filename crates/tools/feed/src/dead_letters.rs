@@ -8,7 +8,6 @@ use std::ffi::CString;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -17,16 +16,18 @@ use rdkafka::producer::FutureRecord;
 use rdkafka::util::Timeout;
 use rdkafka::{Message, bindings as native};
 use tidewater_client::ClusterId;
+use tidewater_model::Source;
 
 use crate::kafka::TopicProducer;
 use crate::ledger::PARTITION_MAX;
 use crate::mapping::Flaw;
 use crate::topic::TopicId;
-use crate::{CallFeed, Error};
+use crate::{CallFeed, Error, Reminder};
 
-const WARN_EVERY: Duration = Duration::from_secs(10);
 const TOPIC_HEADER: &str = "tidewater-topic";
 const SOURCE_HEADER: &str = "tidewater-source";
+/// The source whose id the record has. It is another than the feed's own if that one had set the record aside before.
+const ID_SOURCE_HEADER: &str = "tidewater-id-source";
 const CLUSTER_HEADER: &str = "tidewater-cluster";
 const TOPIC_ID_HEADER: &str = "tidewater-topic-id";
 const PARTITION_HEADER: &str = "tidewater-partition";
@@ -39,6 +40,10 @@ const POINTS_TO_HEADER: &str = "tidewater-points-to";
 pub(crate) struct Origin {
     /// What the cluster knows the topic by.
     pub name: String,
+    /// That of the partition's calls, under this name.
+    pub source: Source,
+    /// The source whose id the record has. The letters of earlier releases do not say.
+    pub id_source: Option<Source>,
     /// The cluster whose feed set it aside, if it says.
     pub cluster: Option<ClusterId>,
     pub topic_id: TopicId,
@@ -55,6 +60,8 @@ impl Origin {
         let source: String = header(letter, SOURCE_HEADER)?;
         Some(Self {
             name: source.strip_prefix("kafka:")?.rsplit_once(':')?.0.into(),
+            source: Source::new(source).ok()?,
+            id_source: header::<String>(letter, ID_SOURCE_HEADER).and_then(|name| Source::new(name).ok()),
             cluster: header(letter, CLUSTER_HEADER),
             topic_id: header(letter, TOPIC_ID_HEADER)?,
             partition: header(letter, PARTITION_HEADER).filter(|number| (0..=PARTITION_MAX).contains(number))?,
@@ -62,6 +69,11 @@ impl Origin {
             timestamp_ms: header(letter, TIMESTAMP_HEADER),
             points_to: header(letter, TOPIC_HEADER).zip(header(letter, POINTS_TO_HEADER)),
         })
+    }
+
+    /// Those of the records that the letter stands for.
+    pub fn offsets(&self) -> RangeInclusive<u64> {
+        self.offset..=self.points_to.as_ref().map_or(self.offset, |&(_, last)| last)
     }
 }
 
@@ -101,58 +113,65 @@ pub(crate) struct DeadLetters<'a> {
     cluster: ClusterId,
     topic_id: TopicId,
     count: usize,
-    warned_at: Option<Instant>,
+    reminder: Reminder,
 }
 
 /// What a letter stands for.
 struct Subject<'a> {
     partition: i32,
     offsets: RangeInclusive<u64>,
+    id_source: &'a Source,
     flaw: &'a Flaw,
 }
 
+/// A record with a bad row, and the source whose id it has.
+pub(crate) type Flawed<'a> = (&'a OwnedMessage, &'a Source, &'a Flaw);
+
 impl<'a> Subject<'a> {
-    fn of(record: &OwnedMessage, flaw: &'a Flaw) -> Self {
+    fn of(&(record, id_source, flaw): &Flawed<'a>) -> Self {
         let offset = record.offset().cast_unsigned();
-        Self { partition: record.partition(), offsets: offset..=offset, flaw }
+        Self { partition: record.partition(), offsets: offset..=offset, id_source, flaw }
     }
 }
 
 impl<'a> DeadLetters<'a> {
     pub fn new(feed: &'a CallFeed, cluster: ClusterId, topic_id: TopicId) -> Result<Self, Error> {
-        Ok(Self { producer: feed.kafka.producer()?, feed, cluster, topic_id, count: 0, warned_at: None })
+        Ok(Self { producer: feed.kafka.producer()?, feed, cluster, topic_id, count: 0, reminder: Reminder::default() })
     }
 
     /// Returns once Kafka has a letter for each.
-    pub async fn send(&mut self, letters: &[(&OwnedMessage, Flaw)]) -> Result<(), Error> {
-        let whole =
-            async |(record, flaw): &(&OwnedMessage, Flaw)| self.post(&Subject::of(record, flaw), Some(record)).await;
+    pub async fn send(&mut self, letters: &[Flawed<'_>]) -> Result<(), Error> {
+        let whole = async |letter: &Flawed<'_>| self.post(&Subject::of(letter), Some(letter.0)).await;
         for (outcome, letter) in join_all(letters.iter().map(whole)).await.into_iter().zip(letters) {
             // Kafka refuses a batch as a whole, so a letter may have been refused for another's sake.
             if outcome.is_err() && whole(letter).await.is_err() {
-                self.point_to(&Subject::of(letter.0, &letter.1)).await?;
+                self.point_to(&Subject::of(letter)).await?;
             }
         }
-        if let Some((_, flaw)) = letters.last() {
+        if let Some((.., flaw)) = letters.last() {
             self.count(letters.len(), flaw);
         }
         Ok(())
     }
 
     /// Returns once Kafka has a pointer to a batch that cannot be unpacked.
-    pub async fn send_unreadable(&mut self, partition: i32, offsets: RangeInclusive<u64>) -> Result<(), Error> {
+    pub async fn send_unreadable(
+        &mut self,
+        partition: i32,
+        offsets: RangeInclusive<u64>,
+        id_source: &Source,
+    ) -> Result<(), Error> {
         let flaw =
             &Flaw::Unreadable("in a batch that can be unpacked: it is damaged, or passes receive.message.max.bytes");
-        self.point_to(&Subject { partition, offsets, flaw }).await?;
+        self.point_to(&Subject { partition, offsets, id_source, flaw }).await?;
         self.count(1, flaw);
         Ok(())
     }
 
     fn count(&mut self, letters: usize, flaw: &Flaw) {
         self.count += letters;
-        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+        if self.reminder.is_due() {
             tracing::warn!("{} records have gone to {}, the last because {flaw}", self.count, self.feed.dead_letters);
-            self.warned_at = Some(Instant::now());
         }
     }
 
@@ -163,7 +182,7 @@ impl<'a> DeadLetters<'a> {
             KafkaError::MessageProduction(RDKafkaErrorCode::MessageSizeTooLarge) => ". Raise its max.message.bytes",
             _ => "",
         };
-        let (Subject { partition, offsets, flaw }, topic) = (subject, &self.feed.dead_letters);
+        let (Subject { partition, offsets, flaw, .. }, topic) = (subject, &self.feed.dead_letters);
         Err(Error::Stuck(format!(
             "offset {} of partition {partition} is not a call, as {flaw}, and {topic} will not take it: {error}{advice}",
             offsets.start()
@@ -172,7 +191,8 @@ impl<'a> DeadLetters<'a> {
 
     /// Without the record, the letter is a pointer.
     async fn post(&self, subject: &Subject<'_>, record: Option<&OwnedMessage>) -> Result<(), KafkaError> {
-        let (Subject { partition, offsets, flaw }, CallFeed { topic, source, dead_letters, .. }) = (subject, self.feed);
+        let (Subject { partition, offsets, id_source, flaw }, CallFeed { topic, source, dead_letters, .. }) =
+            (subject, self.feed);
         let timestamp = record.and_then(|record| record.timestamp().to_millis()).map(|time| time.to_string());
         let mut headers = record.and_then(Message::headers).cloned().unwrap_or_else(OwnedHeaders::new);
         for (key, value) in [
@@ -185,6 +205,7 @@ impl<'a> DeadLetters<'a> {
             (TIMESTAMP_HEADER, &timestamp.unwrap_or_default()),
             (POINTS_TO_HEADER, &record.map_or_else(|| offsets.end().to_string(), |_| String::new())),
             (CLUSTER_HEADER, &self.cluster.to_string()),
+            (ID_SOURCE_HEADER, &id_source.to_string()),
         ] {
             headers = headers.insert(Header { key, value: Some(value) });
         }

@@ -20,6 +20,8 @@ type ByPartition = Family<[(&'static str, i32); 1], Gauge<u64, AtomicU64>>;
 pub struct Figures {
     pub(crate) records: Counter,
     pub(crate) dead_letters: Counter,
+    pub(crate) old_calls: Counter,
+    pub(crate) imported_calls: Counter,
     pub(crate) alerts: Counter,
     pub(crate) alert_gaps: Counter,
     /// The partitions that a feed of calls has now.
@@ -65,6 +67,12 @@ impl Figures {
     pub fn describe_calls(&self, registry: &mut Registry) {
         registry.register("feed_records", "Records read from the topic", self.records.clone());
         registry.register("feed_dead_letters", "Those that were set aside", self.dead_letters.clone());
+        registry.register("feed_old_calls", "Calls left out as older than the window", self.old_calls.clone());
+        registry.register(
+            "feed_imported_calls",
+            "Calls left out at an imported file's times",
+            self.imported_calls.clone(),
+        );
         let [lag, open_letters] = [(); 2].map(|()| ByPartition::default());
         let partitions = self.partitions.lock();
         for (&partition, figures) in &*partitions {

@@ -4,39 +4,39 @@
 //! of offsets that have no record, and tells the cluster how far it has read. Wherever going on would drop a call, it
 //! stops instead.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
-use tidewater_model::ReadAgain;
+use tidewater_model::{ReadAgain, SourceChange};
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
 use crate::beginning::begin;
+use crate::dates::Dates;
 use crate::dead_letters::{DeadLetters, Findings};
 use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
-use crate::inserts::CallWriter;
+use crate::inserts::{CallWriter, Entry, Outcome, batch_ranges, extend_runs};
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
-use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::progress::Progress;
 use crate::record_ids::{RecordIds, ensure_used_by_letters};
 use crate::rereading::first_calls;
+use crate::scrutiny::Scrutiny;
 use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
-use crate::{CallFeed, Error, Figures};
+use crate::{CallFeed, Error, Figures, Reminder};
 
 /// A successor reads again at most what came in this time.
 const SETTLE_EVERY: Duration = Duration::from_secs(5);
@@ -53,7 +53,6 @@ struct Served {
 
 pub(crate) struct Follower<'a> {
     feed: &'a CallFeed,
-    client: &'a Client,
     figures: &'a Figures,
     findings: &'a Findings,
     ledger: Ledger<'a>,
@@ -61,7 +60,12 @@ pub(crate) struct Follower<'a> {
     topic_id: TopicId,
     holes: Holes<'a>,
     ids: RecordIds<'a>,
-    writer: Mutex<CallWriter<'a>>,
+    scrutiny: &'a Scrutiny<'a>,
+    dates: Mutex<Dates<'a>>,
+    writer: CallWriter<'a>,
+    /// How many old and imported calls the feed has said that it left out.
+    reported: Cell<[u64; 2]>,
+    late_dates: RefCell<Reminder>,
     /// How far each partition's ids were used when the feed last resumed, and found them to be its own.
     judged_below: RefCell<BTreeMap<i32, u64>>,
     /// How many partitions the topic had when the feed started. More may be added.
@@ -80,6 +84,7 @@ impl<'a> Follower<'a> {
         client: &'a Client,
         figures: &'a Figures,
         findings: &'a Findings,
+        scrutiny: &'a Scrutiny<'a>,
     ) -> Result<Self, Error> {
         let ledger = Ledger::new(client, &feed.source)?;
         let (topic, holes) = (Topic::new(&feed.kafka, &feed.topic)?, Holes::new(feed));
@@ -99,7 +104,6 @@ impl<'a> Follower<'a> {
         let consumer = feed.kafka.consumer(&joined, Rebalances(notifier))?;
         Ok(Self {
             feed,
-            client,
             figures,
             findings,
             ledger,
@@ -107,7 +111,11 @@ impl<'a> Follower<'a> {
             topic_id,
             holes,
             ids,
-            writer: Mutex::new(CallWriter::new(client, feed.equal_calls)),
+            scrutiny,
+            dates: Mutex::new(Dates::new(client)),
+            writer: CallWriter { client, imported: feed.imported },
+            reported: Cell::default(),
+            late_dates: RefCell::default(),
             judged_below: RefCell::default(),
             claimed,
             group,
@@ -185,8 +193,6 @@ impl<'a> Follower<'a> {
 
     /// Moves to where the cluster stands in each partition that the consumer has.
     async fn resume(&self) -> Result<Partitions, Error> {
-        // Any unconfirmed call that had no effect has left its id open, and is read again.
-        *self.writer.lock().await = CallWriter::new(self.client, self.feed.equal_calls);
         let topic = &self.feed.topic;
         let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
         self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
@@ -231,7 +237,7 @@ impl<'a> Follower<'a> {
             figures.entry(partition).or_default().read_below = read_below;
         }
         self.judged_below.replace(standings.iter().map(|(&partition, it)| (partition, it.seen_below)).collect());
-        let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing.into()));
+        let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing));
         Ok(standings.into_iter().map(start).collect())
     }
 
@@ -244,15 +250,17 @@ impl<'a> Follower<'a> {
         let source = self.ledger.calls(partition);
         while from < standing.read_below {
             let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
-            let (calls, next) = first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
-            if calls.is_empty() || self.is_of_this_topic(&probe.servers())? {
-                self.writer.lock().await.write(calls).await?;
+            let (mut entries, next) =
+                first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
+            if entries.is_empty() || self.is_of_this_topic(&probe.servers())? {
+                self.scrutiny.admit(entries.iter().map(|it| &it.contents), &[(partition, from)].into()).await?;
+                self.dates.lock().await.leave_out_old(&mut entries).await?;
+                self.writer.write(&mut entries).await?;
                 from = next;
             } else {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         }
-        self.writer.lock().await.confirm().await?;
         self.ledger.note_read_again(partition, skipped).await
     }
 
@@ -267,7 +275,7 @@ impl<'a> Follower<'a> {
     /// Gives the partitions back, unless they must be read again: the cluster has lost calls, a gap is in doubt, or
     /// someone else has taken the cluster further, as an operator does who skips history.
     async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
-        self.writer.lock().await.confirm().await?;
+        self.report_left_out();
         self.ensure_same_topic().await?;
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
         for (&partition, progress) in &partitions {
@@ -299,6 +307,7 @@ impl<'a> Follower<'a> {
 
     async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
         let read_below = progress.read_below();
+        progress.has_rows |= standing.has_rows;
         if progress.ends_with_gap() {
             self.ledger.note_void(partition, read_below).await?;
         }
@@ -310,17 +319,14 @@ impl<'a> Follower<'a> {
         let first = if self.findings.are_tried.get() { 0 } else { progress.first() };
         if limit.is_some_and(|limit| open_letters > limit) && first < read_below {
             tracing::warn!("giving up the dead letters from offset {first} to {read_below} of partition {partition}");
-            self.ledger.give_up(partition, first..read_below).await?;
+            self.ledger.give_up(partition, first..read_below, progress.has_rows).await?;
             if first == 0 {
                 open_letters = 0;
             }
         } else {
-            self.ledger.close_gaps(partition, progress.gaps()).await?;
+            self.ledger.close_gaps(partition, progress.gaps(), progress.has_rows).await?;
         }
-        // With no gap and no letter, the calls' own ids say how far the partition has been read.
-        if standing.read_below < read_below {
-            self.ledger.advance(self.ledger.read_mark(partition), standing.marked_below..read_below).await?;
-        }
+        self.ledger.close_runs(&self.ledger.read_mark(partition), &progress.unmarked(standing.marked_below)).await?;
         progress.settle();
         if are_counted {
             self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
@@ -335,12 +341,11 @@ impl<'a> Follower<'a> {
         dead_letters: &mut DeadLetters<'_>,
         partitions: &mut Partitions,
     ) -> Result<bool, Error> {
-        let last_records = BTreeMap::from_iter(served.iter().map(|it| (it.record.partition(), it)));
-        self.ensure_still_as_resumed(last_records.keys().map(|partition| (*partition, &partitions[partition]))).await?;
+        let advancing = BTreeSet::from_iter(served.iter().map(|it| it.record.partition()));
+        self.ensure_still_as_resumed(advancing.iter().map(|partition| (*partition, &partitions[partition]))).await?;
         let sources =
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
-        let mut inserts = Vec::new();
-        let mut flawed = Vec::new();
+        let (mut entries, mut places) = (Vec::new(), BTreeMap::new());
         for Served { record, .. } in served {
             let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
             let progress = progress_of(partitions, partition);
@@ -349,35 +354,99 @@ impl<'a> Follower<'a> {
                 return Err(self.cut_short(partition, offset, progress.read_below()).await?);
             }
             progress.note_record(offset);
-            match self.ids.insert(record, &sources[&partition], record) {
-                Ok(insert) => inserts.push(insert),
-                Err(flaw) => flawed.push((record, flaw)),
-            }
+            places.entry(partition).or_insert(offset);
+            let entry = self.ids.entry(record, &sources[&partition]);
+            let is_own = entry.source == sources[&partition];
+            progress.has_rows |= is_own && entry.has_rows();
+            entries.push(Entry { is_among_rows: is_own && progress.has_rows, ..entry });
         }
-        let marks = last_records.into_iter().filter_map(|(partition, last)| {
-            let fingerprint = Fingerprint::of(&last.record)?;
-            Some((partition, progress_of(partitions, partition).note_last_record(fingerprint, last.leader_epoch)))
-        });
-        let noted = self.ledger.note_last_records(marks.collect());
-        let servers = &BTreeSet::from_iter(served.iter().map(|it| it.broker));
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
-        let checked = async { Ok(self.is_of_this_topic(servers)) };
-        if !try_join(noted, checked).await?.1? {
+        if !self.is_of_this_topic(&BTreeSet::from_iter(served.iter().map(|it| it.broker)))? {
             return Ok(false);
         }
-        let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
-        let refused = self.writer.lock().await.write(inserts).await?;
-        flawed.extend(refused.into_iter().map(|record| (record, Flaw::Early)));
-        self.findings.have_ambiguous.update(|have| have || flawed.iter().any(|(_, flaw)| flaw.is_ambiguous()));
-        dead_letters.send(&flawed).await?;
-        flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());
-        self.figures.records.inc_by(served.len() as u64);
-        self.figures.dead_letters.inc_by(flawed.len() as u64);
-        for (partition, time) in newest_calls {
-            let newest_call = u64::from(time).min(unix_time());
-            self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.newest_call = newest_call);
+        self.scrutiny.admit(entries.iter().map(|it| &it.contents), &places).await?;
+        self.dates.lock().await.await_window(self.feed, &entries).await?;
+        for batch in batch_ranges(&entries) {
+            let marks = self.marks(&served[batch.clone()], partitions);
+            self.write(&served[batch.clone()], &mut entries[batch], &marks, dead_letters).await?;
         }
+
+        let (mut figures, now) = (self.figures.partitions.lock(), unix_time());
+        for (Served { record, .. }, Entry { contents, .. }) in served.iter().zip(&entries) {
+            if let Some((call, figures)) = contents.calls.last().zip(figures.get_mut(&record.partition())) {
+                figures.newest_call = u64::from(call.edge.time).min(now);
+            }
+            if let Some(flaw) = &contents.flaw {
+                self.findings.have_ambiguous.update(|have| have || flaw.is_ambiguous());
+                progress_of(partitions, record.partition()).note_letter();
+                self.figures.dead_letters.inc();
+            }
+        }
+        self.figures.records.inc_by(served.len() as u64);
         Ok(true)
+    }
+
+    /// The closings that say that these records have been read. They are logged in one record with the calls, so no
+    /// cluster has the one without the other, whatever copy it has gone back to.
+    fn marks(&self, served: &[Served], partitions: &mut Partitions) -> Vec<SourceChange> {
+        let (mut runs, mut last_records) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for served @ Served { record, .. } in served {
+            extend_runs(runs.entry(record.partition()).or_default(), record.offset().cast_unsigned());
+            last_records.insert(record.partition(), served);
+        }
+        let mut marks = Vec::new();
+        for (partition, runs) in runs {
+            let Served { record, leader_epoch, .. } = last_records[&partition];
+            if let Some(fingerprint) = Fingerprint::of(record) {
+                let last = progress_of(partitions, partition).note_last_record(fingerprint, *leader_epoch);
+                marks.extend(self.ledger.last_record_marks(partition, last));
+            }
+            marks.push(SourceChange::CloseRuns { source: self.ledger.read_mark(partition), runs });
+        }
+        marks
+    }
+
+    /// The marks say that all these records have been dealt with, so Kafka must have the letters first.
+    async fn write(
+        &self,
+        served: &[Served],
+        entries: &mut [Entry],
+        marks: &[SourceChange],
+        dead_letters: &mut DeadLetters<'_>,
+    ) -> Result<(), Error> {
+        let mut dates = self.dates.lock().await;
+        let old = dates.leave_out_old(entries).await?;
+        let mut have_letters = vec![false; entries.len()];
+        loop {
+            let flawed = served.iter().zip(&*entries).zip(&mut have_letters).filter_map(|((it, entry), has_letter)| {
+                let flaw = entry.contents.flaw.as_ref()?;
+                (!std::mem::replace(has_letter, true)).then_some((&it.record, &entry.source, flaw))
+            });
+            dead_letters.send(&Vec::from_iter(flawed)).await?;
+            match self.writer.try_write(entries, marks).await? {
+                Outcome::Written { imported } => {
+                    self.figures.old_calls.inc_by(old);
+                    self.figures.imported_calls.inc_by(imported);
+                    return Ok(());
+                }
+                Outcome::TooLate(time) => {
+                    if let Some(advice) = dates.advice(time).filter(|_| self.late_dates.borrow_mut().is_due()) {
+                        tracing::warn!("a call is {advice}. Restart the feed after that, to try its letters again");
+                    }
+                }
+            }
+        }
+    }
+
+    fn report_left_out(&self) {
+        let counts @ [old, imported] = [self.figures.old_calls.get(), self.figures.imported_calls.get()];
+        let [reported_old, reported_imported] = self.reported.replace(counts);
+        if old > reported_old {
+            tracing::warn!("{old} calls have been left out, since they are older than the cluster's window");
+        }
+        if imported > reported_imported {
+            tracing::info!("{imported} calls have been left out, since imported files supply their times");
+        }
     }
 
     /// The library notices that a partition has lost its end only once it has had a record, with its leader's epoch. So
@@ -423,10 +492,14 @@ impl<'a> Follower<'a> {
             {
                 let offsets = next.max(*batch.start())..=next.max(*batch.end());
                 self.ensure_still_as_resumed([(partition, &*progress)].into_iter()).await?;
-                let last = Fingerprint::of_unreadable(*offsets.end())
-                    .map(|last| (partition, progress.note_last_record(last, None)));
-                self.ledger.note_last_records(Vec::from_iter(last)).await?;
-                dead_letters.send_unreadable(partition, offsets.clone()).await?;
+                if let Some(last) = Fingerprint::of_unreadable(*offsets.end()) {
+                    self.ledger
+                        .note(self.ledger.last_record_marks(partition, progress.note_last_record(last, None)))
+                        .await?;
+                }
+                let own = self.ledger.calls(partition);
+                let id_source = self.ids.of_pointer(partition, *offsets.start()).unwrap_or(&own);
+                dead_letters.send_unreadable(partition, offsets.clone(), id_source).await?;
                 progress.note_unreadable(offsets);
                 self.figures.dead_letters.inc();
             }

@@ -1,217 +1,177 @@
 //! Writing calls, each under the id of its record, whether that was read from its topic or from a dead letter.
 //!
-//! The log's order keeps a feed and an import from missing each other. A batch is [based on](Batch::based_on) the files
-//! that it was held against, and has no effect if a claim has come in between and its times meet some file's.
-//! One that comes before the claim is the importer's to find. So that a feed need not wait for the leader after each
-//! batch, it keeps those that are *unconfirmed*.
+//! The calls of a record with several rows have ids in a [source of their own](rows_of). The record's id is used after
+//! them, and only if it has no bad row, so that it stays open for the letter like any other's.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
-use tidewater_client::{Client, ImportOverlap};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Fields, Position, Screening, Source, Update};
-use tokio::time::{Instant, sleep, timeout};
+use tidewater_client::{Client, WriteOptions};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Fields, Imported, Source, SourceChange, Time, Update};
 
-use crate::imported::{EqualCalls, ImportedCalls, Obstacle};
+use crate::dates::without_effect;
+use crate::ledger::{row_ids, rows_of};
+use crate::mapping::{Contents, Flaw};
 use crate::{Error, persist};
 
-/// How long calls wait to hear whether there are new files. Silence only risks that they must be sent again.
-const NEWS_WAIT: Duration = Duration::from_millis(500);
-/// For how long the cluster is then left in peace.
-const SILENCE_PAUSE: Duration = Duration::from_secs(2);
-/// They take about 130 bytes each.
-const UNCONFIRMED_CALLS_MAX: usize = 250_000;
-/// How often a feed looks at an import that it waits for, and how often it says so.
-const IMPORT_POLL: Duration = Duration::from_millis(500);
-const IMPORT_WARNING_EVERY: Duration = Duration::from_secs(10);
-
-/// A call, its id, and whatever the caller knows it by.
-pub(crate) struct Insert<T> {
+/// What a record holds, and its id.
+pub(crate) struct Entry {
     pub source: Source,
     pub offset: u64,
-    pub call: Edge,
-    pub fields: Option<Fields>,
-    pub origin: T,
+    pub contents: Contents,
+    /// Whether the source's [rows](rows_of) are in use, so that even a plain record would leave a gap among them.
+    pub is_among_rows: bool,
 }
 
+impl Entry {
+    /// Takes out the calls that are `is_bad`, which have this flaw.
+    pub fn refuse(&mut self, flaw: Flaw, is_bad: impl Fn(Edge) -> bool) {
+        if self.contents.calls.extract_if(.., |call| is_bad(call.edge)).count() > 0 {
+            self.contents.flaw.get_or_insert(flaw);
+        }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.contents.calls.iter().any(|call| call.row.is_some())
+    }
+}
+
+/// What came of a write.
+pub(crate) enum Outcome {
+    /// All is logged. So many calls were left out, since an imported file supplies their times.
+    Written { imported: u64 },
+    /// The cluster takes no call from this time on. Those are now flaws, and the rest must be written again.
+    TooLate(Time),
+}
+
+#[derive(Clone, Copy)]
 pub(crate) struct CallWriter<'a> {
-    client: &'a Client,
-    imported: ImportedCalls<'a>,
-    /// In the log's order.
-    unconfirmed: VecDeque<Logged>,
-    unconfirmed_calls: usize,
-    silent_since: Option<Instant>,
+    pub client: &'a Client,
+    /// What becomes of calls at the times of an imported file. If they are refused, the feed stops.
+    pub imported: Imported,
 }
 
-/// A batch that has been acknowledged.
-struct Logged {
-    position: Position,
-    based_on: Screening,
-    inserts: Vec<Insert<()>>,
-}
-
-impl Logged {
-    fn has_had_effect(&self, news: &ImportOverlap) -> bool {
-        self.position <= news.position
-            && (news.files_changed_at <= self.based_on.position || news.outdated_at < self.position)
-    }
-}
-
-impl<'a> CallWriter<'a> {
-    pub fn new(client: &'a Client, equal_calls: EqualCalls) -> Self {
-        let imported = ImportedCalls::new(client, equal_calls);
-        Self { client, imported, unconfirmed: VecDeque::new(), unconfirmed_calls: 0, silent_since: None }
-    }
-
-    /// Returns the origins of those that the cluster will not take. The others count only once they are
-    /// [confirmed](Self::confirm), and until then no mark may pass them.
-    pub async fn write<T>(&mut self, inserts: Vec<Insert<T>>) -> Result<Vec<T>, Error> {
-        if self.unconfirmed_calls > UNCONFIRMED_CALLS_MAX {
-            self.confirm().await?;
-        } else if !inserts.is_empty()
-            && let Some(news) = self.news().await
-            && self.take_in(&news)
-        {
-            self.send_again().await?;
-        }
-        self.send(inserts).await
-    }
-
-    /// Returns once every batch so far has had its effect.
-    pub async fn confirm(&mut self) -> Result<(), Error> {
-        while let Some(last) = self.unconfirmed.back() {
-            // A list is as of the log's end. The batch's own position may never come in a cluster that has gone back.
-            let source = &last.inserts[0].source;
-            let (end, _) = persist(|| self.client.sources_as_of(Some(source.clone()), 0)).await?;
-            let news = persist(|| self.client.import_overlap(end)).await?;
-            if self.take_in(&news) || !self.unconfirmed.is_empty() {
-                self.send_again().await?;
+impl CallWriter<'_> {
+    /// The entries must be [one batch's](batch_ranges). The marks are logged in one record with their own ids.
+    pub async fn try_write(self, entries: &mut [Entry], marks: &[SourceChange]) -> Result<Outcome, Error> {
+        // Old calls have been left out, and one that has aged since is no reason to refuse the rest.
+        let options = WriteOptions { imported: self.imported, trust_times: true, ..WriteOptions::default() };
+        let mut imported = 0;
+        for batch in batches(entries, marks) {
+            match persist(|| self.client.write_with(&batch, options)).await {
+                Ok(acknowledgement) => imported += acknowledgement.imported,
+                Err(error) if error.meets_a_file() => return Err(stop_at_file(&error)),
+                Err(error) => {
+                    let time = refused_time(&error, &batch).ok_or(error)?;
+                    let is_too_late = |call: Edge| call.time >= time && call.src != call.dst;
+                    entries.iter_mut().for_each(|entry| entry.refuse(Flaw::Early, is_too_late));
+                    return Ok(Outcome::TooLate(time));
+                }
             }
         }
-        Ok(())
+        Ok(Outcome::Written { imported })
     }
 
-    async fn news(&mut self) -> Option<ImportOverlap> {
-        self.imported.listed_at()?;
-        if self.silent_since.is_some_and(|since| since.elapsed() < SILENCE_PAUSE) {
-            return None;
-        }
-        let news = timeout(NEWS_WAIT, self.client.import_overlap(0)).await.ok().and_then(Result::ok);
-        self.silent_since = news.is_none().then(Instant::now);
-        news
-    }
-
-    /// Forgets the batches that have had their effect, and says whether the list of files is out of date.
-    fn take_in(&mut self, news: &ImportOverlap) -> bool {
-        while let Some(confirmed) = self.unconfirmed.pop_front_if(|logged| logged.has_had_effect(news)) {
-            self.unconfirmed_calls -= confirmed.inserts.len();
-        }
-        Some(news.files_changed_at) > self.imported.listed_at()
-    }
-
-    /// Lists the files anew, and sends what is unconfirmed as that list has it. Any call that did apply is a repeat.
-    async fn send_again(&mut self) -> Result<(), Error> {
-        self.imported.list().await?;
-        self.unconfirmed_calls = 0;
-        // The fewer requests they take, the likelier they all come before the next claim.
-        let mut calls = std::mem::take(&mut self.unconfirmed).into_iter().flat_map(|logged| logged.inserts).peekable();
-        while calls.peek().is_some() {
-            let inserts = Vec::from_iter(calls.by_ref().take(BATCH_UPDATES_MAX));
-            if !Box::pin(self.send(inserts)).await?.is_empty() {
-                let why =
-                    "calls that had to be sent again are now too far ahead of the cluster's clocks. Restart the feed";
-                return Err(Error::Stuck(why.into()));
-            }
-        }
-        Ok(())
-    }
-
-    /// All that the cluster can object to in one call is a time too far ahead, and then it would object to every later
-    /// time too.
-    async fn send<T>(&mut self, mut inserts: Vec<Insert<T>>) -> Result<Vec<T>, Error> {
-        self.screen(&mut inserts).await?;
-        let (mut refused, based_on) = (Vec::new(), self.screening(&inserts));
-        while !inserts.is_empty() {
-            let batch = batch(&inserts, based_on);
-            let error = match (persist(|| self.client.write(&batch)).await, based_on) {
-                (Err(error), _) => error,
-                (Ok(_), None) => break,
-                (Ok(position), Some(based_on)) => {
-                    let inserts = Vec::from_iter(inserts.into_iter().map(Insert::without_origin));
-                    self.unconfirmed_calls += inserts.len();
-                    self.unconfirmed.push_back(Logged { position, based_on, inserts });
-                    break;
+    /// For records that have their letters already. Returns how many calls were left out for a file's.
+    pub async fn write(self, entries: &mut [Entry]) -> Result<u64, Error> {
+        let mut left_out = 0;
+        for batch in batch_ranges(entries) {
+            left_out += loop {
+                if let Outcome::Written { imported } = self.try_write(&mut entries[batch.clone()], &[]).await? {
+                    break imported;
                 }
             };
-            let row = if let tidewater_client::Error::Refused(problem) = &error { problem.row } else { None };
-            let early = row.and_then(|row| inserts.get(row.checked_sub(1)?)).ok_or(error)?.call.time;
-            refused.extend(inserts.extract_if(.., |insert| insert.call.time >= early).map(|insert| insert.origin));
         }
-        Ok(refused)
+        Ok(left_out)
     }
+}
 
-    /// Its times cover the unconfirmed batches too, so that it has no effect if they have had none. A successor takes
-    /// all calls up to the last applied one for done.
-    fn screening<T>(&self, inserts: &[Insert<T>]) -> Option<Screening> {
-        let before = self.unconfirmed.back().map(|Logged { based_on, .. }| [based_on.earliest, based_on.latest]);
-        let times = inserts.iter().map(|insert| insert.call.time).chain(before.into_iter().flatten());
-        Some(Screening { position: self.imported.listed_at()?, earliest: times.clone().min()?, latest: times.max()? })
+/// All that the cluster can object to in one call is too late a date, and then it would object to every later one too.
+fn refused_time(error: &tidewater_client::Error, batch: &Batch) -> Option<Time> {
+    let tidewater_client::Error::Refused(problem) = error else { return None };
+    match batch.updates.get(problem.row?.checked_sub(1)?)?.change {
+        Change::Insert(call) if call.src != call.dst => Some(call.time),
+        _ => None,
     }
+}
 
-    /// Holds the calls against the files, and waits for any import that has yet to decide on one of them.
-    async fn screen<T>(&mut self, inserts: &mut [Insert<T>]) -> Result<(), Error> {
-        let (mut last, mut next_warning) = (None, Instant::now() + IMPORT_WARNING_EVERY);
-        while !inserts.is_empty()
-            && let Some(obstacle) = self.imported.screen(inserts).await?
-        {
-            self.confirm().await?;
-            match &obstacle {
-                // The list may only be old.
-                Obstacle::Unfinished { .. } if last.is_none() => {}
-                Obstacle::Unfinished { file_name, closing } => {
-                    if Instant::now() >= next_warning {
-                        next_warning = Instant::now() + IMPORT_WARNING_EVERY;
-                        tracing::warn!(
-                            "waiting for the import of {file_name}, which has claimed some of these calls. If it has \
-                             stopped, run it again, or give up its other rows by `{closing}` with its token"
-                        );
-                    }
-                    sleep(IMPORT_POLL).await;
-                }
-                Obstacle::Unreadable { file_name, .. } if last.as_ref() == Some(&obstacle) => {
-                    return Err(Error::Stuck(format!(
-                        "it is not known whether some calls are also in the imported file {file_name}, because its \
-                         index is lost, damaged or of release 0.1.0. Import that file with --reindex and its own \
-                         token, or start the feed with --anyway if they are all different calls"
-                    )));
-                }
-                Obstacle::Unreadable { .. } => self.imported.follow_window().await?,
+fn stop_at_file(error: &tidewater_client::Error) -> Error {
+    Error::Stuck(format!(
+        "the topic has calls at the times of an imported file, which may count twice: {error}\nStart the feed with \
+         --skip-imported-times if the files have all calls of their times, or with --anyway if the topic's are other calls"
+    ))
+}
+
+/// Divides records into as few batches as hold each one whole. One that has too many rows for that is alone.
+pub(crate) fn batch_ranges(entries: &[Entry]) -> Vec<Range<usize>> {
+    let (mut ranges, mut updates) = (Vec::<Range<usize>>::new(), 0);
+    for (index, entry) in entries.iter().enumerate() {
+        // A record among rows may also bring a second run to close, and a batch's closings are limited too.
+        let needed = 1 + if entry.has_rows() { entry.contents.calls.len() } else { entry.is_among_rows.into() };
+        match ranges.last_mut() {
+            Some(last) if updates + needed <= BATCH_UPDATES_MAX => (last.end, updates) = (index + 1, updates + needed),
+            _ => {
+                ranges.push(index..index + 1);
+                updates = needed;
             }
-            last = Some(obstacle);
-            self.imported.list().await?;
         }
-        Ok(())
+    }
+    ranges
+}
+
+/// One batch, after any that take the rows of a record for which it has no room.
+fn batches(entries: &[Entry], marks: &[SourceChange]) -> Vec<Batch> {
+    let (mut batches, mut batch) = (Vec::new(), Builder::default());
+    for entry in entries.iter().filter(|entry| entry.has_rows()) {
+        let (source, first) = (rows_of(&entry.source), *row_ids(entry.offset..=entry.offset).start());
+        for call in &entry.contents.calls {
+            batch.add(&source, first + u64::from(call.row.unwrap_or(0)), call.edge, call.fields);
+            if batch.batch.updates.len() == BATCH_UPDATES_MAX {
+                batches.push(std::mem::take(&mut batch).batch);
+            }
+        }
+    }
+    let mut finished = BTreeMap::<_, Vec<_>>::new();
+    for entry in entries.iter().filter(|entry| entry.contents.flaw.is_none()) {
+        match entry.contents.calls[..] {
+            [call] if call.row.is_none() => batch.add(&entry.source, entry.offset, call.edge, call.fields),
+            _ => batch.add(&entry.source, entry.offset, without_effect(0), None),
+        }
+        if entry.is_among_rows || entry.has_rows() {
+            extend_runs(finished.entry(&entry.source).or_default(), entry.offset);
+        }
+    }
+    let rows = finished.into_iter().map(|(source, runs)| SourceChange::CloseRuns {
+        source: rows_of(source),
+        runs: runs.into_iter().map(row_ids).collect(),
+    });
+    batches.push(Batch { closings: marks.iter().cloned().chain(rows).collect(), ..batch.batch });
+    batches.retain(|batch| !batch.updates.is_empty() || !batch.closings.is_empty());
+    batches
+}
+
+/// Adds an offset to the last run if it follows that, and otherwise as a run of its own.
+pub(crate) fn extend_runs(runs: &mut Vec<RangeInclusive<u64>>, offset: u64) {
+    match runs.last_mut() {
+        Some(last) if last.end() + 1 == offset => *last = *last.start()..=offset,
+        _ => runs.push(offset..=offset),
     }
 }
 
-impl<T> Insert<T> {
-    fn without_origin(self) -> Insert<()> {
-        let Self { source, offset, call, fields, .. } = self;
-        Insert { source, offset, call, fields, origin: () }
-    }
+#[derive(Default)]
+struct Builder {
+    batch: Batch,
+    numbers: BTreeMap<Source, u16>,
 }
 
-fn batch<T>(inserts: &[Insert<T>], based_on: Option<Screening>) -> Batch {
-    let mut batch = Batch { based_on, ..Batch::default() };
-    let mut numbers = BTreeMap::new();
-    for insert in inserts {
-        let next = batch.sources.len() as u16;
-        let source = *numbers.entry(&insert.source).or_insert(next);
-        if source == next {
-            batch.sources.push(insert.source.clone());
-        }
-        batch.fields.add(batch.updates.len(), insert.fields);
-        batch.updates.push(Update { source, seq: insert.offset, change: Change::Insert(insert.call) });
+impl Builder {
+    fn add(&mut self, source: &Source, seq: u64, call: Edge, fields: Option<Fields>) {
+        let Self { batch, numbers } = self;
+        let source = numbers.get(source).copied().unwrap_or_else(|| {
+            batch.sources.push(source.clone());
+            *numbers.entry(source.clone()).or_insert(batch.sources.len() as u16 - 1)
+        });
+        batch.fields.add(batch.updates.len(), fields);
+        batch.updates.push(Update { source, seq, change: Change::Insert(call) });
     }
-    batch
 }

@@ -14,7 +14,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, MessageStream, 
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{FutureProducer, Producer};
-use rdkafka::{ClientConfig, ClientContext};
+use rdkafka::{ClientConfig, ClientContext, Message};
 use tidewater_model::BATCH_UPDATES_MAX;
 use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
 use tokio::sync::watch;
@@ -39,6 +39,8 @@ const CONSUMER_TUNED: &[(&str, &str)] = &[("check.crcs", "true"), ("fetch.max.by
 const ARRIVAL_BYTES_MAX: usize = 32 << 20;
 /// What the library takes for a header besides its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 64;
+/// What the feed takes for the call in one line of a record.
+const ROW_OVERHEAD_BYTES: usize = 150;
 /// A feed gives its consumer all its partitions' places at once, which only these protocols allow. The library must
 /// never choose a place by itself: it would pass over deleted records, and can do so even after it has been given one.
 const GROUP_MEMBER_FIXED: &[(&str, &str)] =
@@ -263,7 +265,10 @@ pub(crate) async fn next_arrivals<C: ConsumerContext, T>(
 ) -> Vec<T> {
     let (mut arrived, mut bytes, mut next) = (Vec::new(), 0, stream.next().await);
     while let Some(arrival) = next.take() {
-        bytes += arrival.as_ref().map_or(0, |record| record.key_len() + record.payload_len() + header_bytes(record));
+        bytes += arrival.as_ref().map_or(0, |record| {
+            let lines = record.payload().unwrap_or_default().iter().filter(|&&byte| byte == b'\n').count();
+            record.key_len() + record.payload_len() + header_bytes(record) + lines * ROW_OVERHEAD_BYTES
+        });
         arrived.push(keep(arrival));
         if arrived.len() < BATCH_UPDATES_MAX && bytes < ARRIVAL_BYTES_MAX {
             next = stream.next().now_or_never().flatten();

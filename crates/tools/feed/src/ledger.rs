@@ -4,9 +4,10 @@
 //! | Source | What its seen ids say |
 //! |---|---|
 //! | `kafka:NAME:PARTITION` | The call at this offset has been applied, or there is none. A dead letter's id stays open |
-//! | `kafka:NAME:PARTITION:read` | Every id below here that is still open is a dead letter's |
+//! | `kafka:NAME:PARTITION:rows` | The same for each row of a record that has several. It exists once one has |
+//! | `kafka:NAME:PARTITION:read` | This offset has been dealt with, so if its id is still open it is a dead letter's. A batch closes its own |
 //! | `kafka:NAME:PARTITION:lost` | Dead letters below here may have been given up, so a seen id does not prove a call |
-//! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that was read, noted before its id is used |
+//! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that was read, noted as its id is used |
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME:PARTITION:term` | The highest is the epoch of the leader that wrote that record |
 //! | `kafka:NAME:PARTITION:skip` | An operator had the feed skip records up to here, and their ids are closed |
@@ -23,7 +24,8 @@ use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, ClusterId, SourceStatus};
-use tidewater_model::{BATCH_UPDATES_MAX, Position, ReadAgain, Source};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Position, ReadAgain, Source, SourceChange};
+use tidewater_records::RECORD_ROWS_MAX;
 
 use crate::fingerprint::Fingerprint;
 use crate::topic::{Topic, TopicId};
@@ -64,6 +66,8 @@ pub(crate) struct Standing {
     /// Where an operator has had the source begin. It has applied no record below this.
     pub beginning: u64,
     pub read_again: Option<ReadAgain>,
+    /// Whether its [rows](rows_of) are in use.
+    pub has_rows: bool,
 }
 
 pub(crate) type Standings = BTreeMap<i32, Standing>;
@@ -328,6 +332,7 @@ impl<'a> Ledger<'a> {
             skipped_below: closed_below(self.skip_mark(partition)),
             beginning: lowest_open(self.beginning_mark(partition)),
             read_again: calls.and_then(|status| status.read_again),
+            has_rows: listed.contains_key(&rows_of(&self.calls(partition))),
         }
     }
 
@@ -356,7 +361,9 @@ impl<'a> Ledger<'a> {
                 };
                 tracing::warn!("passing over the offsets {skipped:?} of partition {partition}, as its :read mark says");
                 if is_history {
-                    self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
+                    // Some other cluster's letter may have several rows, though no record here has had yet.
+                    self.close_gaps(partition, &[skipped.start..=skipped.end - 1], true).await?;
+                    standing.has_rows = true;
                 }
                 if marks.last_record.is_none() && skipped.start == marks.beginning {
                     self.close_below(self.beginning_mark(partition), skipped.end).await?;
@@ -377,32 +384,32 @@ impl<'a> Ledger<'a> {
         self.close_below(self.skip_mark(partition), oldest).await
     }
 
-    /// Notes each partition's last record. It must come before the use of any id up to that record's, so that whenever a
-    /// feed is killed, the loss of a record whose id is used is also the loss of the one that is noted.
-    pub async fn note_last_records(&self, records: Vec<(i32, LastRecord)>) -> Result<(), Error> {
-        let note = async |(partition, LastRecord { fingerprint, previous, leader_epoch }): (i32, LastRecord)| {
-            if let Some(epoch) = leader_epoch {
-                self.close_below(self.term_mark(partition), u64::from(epoch) + 1).await?;
-            }
-            self.advance(self.last_mark(partition), previous.map_or(0, |it| it.0)..fingerprint.0).await
-        };
-        stream::iter(records).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, note).await
+    /// The closings that note a partition's last record. They must not come after the use of any id up to that record's,
+    /// so that whenever a feed is killed, the loss of a record whose id is used is also the loss of the one that is noted.
+    ///
+    /// The mark moves by one step. In a cluster that has gone back to a copy from before the step's start, that leaves a
+    /// gap, and the mark stays where the copy has it.
+    pub fn last_record_marks(&self, partition: i32, last: LastRecord) -> impl Iterator<Item = SourceChange> + use<> {
+        let LastRecord { fingerprint: Fingerprint(below), previous, leader_epoch } = last;
+        let term = leader_epoch
+            .map(|epoch| SourceChange::Close { source: self.term_mark(partition), below: u64::from(epoch) + 1 });
+        let source = self.last_mark(partition);
+        term.into_iter().chain([match previous {
+            Some(Fingerprint(first)) => SourceChange::CloseRuns { source, runs: vec![first..=below - 1] },
+            None => SourceChange::Close { source, below },
+        }])
     }
 
-    /// Moves a mark on by one step. In a cluster that has gone back to a copy from before the step's start, that leaves
-    /// a gap, and the mark stays where the copy has it.
-    pub async fn advance(&self, mark: Source, step: Range<u64>) -> Result<(), Error> {
-        if step.start == 0 {
-            return self.close_below(mark, step.end).await;
-        }
-        let runs = [step.start..=step.end - 1];
-        Ok(persist(|| self.client.close_runs(mark.clone(), &runs)).await.map(drop)?)
+    /// Logs marks that go with no calls.
+    pub async fn note(&self, marks: impl Iterator<Item = SourceChange>) -> Result<(), Error> {
+        let batch = Batch { closings: marks.collect(), ..Batch::default() };
+        Ok(persist(|| self.client.write(&batch)).await.map(drop)?)
     }
 
     /// Notes that a partition's calls have been sent again since this position was skipped.
     pub async fn note_read_again(&self, partition: i32, skipped: Position) -> Result<(), Error> {
         let mark = ReadAgain::mark_of(&self.calls(partition)).expect("it is as long as the longest name");
-        self.advance(mark, skipped..skipped + 1).await
+        self.close_runs(&mark, &[skipped..=skipped]).await
     }
 
     /// Notes that no record follows the last one below this offset. It must come before those ids are closed.
@@ -410,21 +417,25 @@ impl<'a> Ledger<'a> {
         self.close_below(self.void_mark(partition), below).await
     }
 
-    /// Closes the ids of offsets at which a partition has no record.
-    pub async fn close_gaps(&self, partition: i32, gaps: &[RangeInclusive<u64>]) -> Result<(), Error> {
-        for runs in gaps.chunks(BATCH_UPDATES_MAX) {
-            persist(|| self.client.close_runs(self.calls(partition), runs)).await?;
-        }
-        Ok(())
+    /// Closes the ids of offsets at which a partition has no record, and those of their rows if it `has_rows`.
+    pub async fn close_gaps(&self, partition: i32, gaps: &[RangeInclusive<u64>], has_rows: bool) -> Result<(), Error> {
+        // This comes first, since the cluster refuses it if it has gone back to where those offsets were unread.
+        self.close_runs(&self.calls(partition), gaps).await?;
+        let rows = Vec::from_iter(gaps.iter().cloned().map(row_ids).filter(|_| has_rows));
+        self.close_runs(&rows_of(&self.calls(partition)), &rows).await
     }
 
     /// Closes the ids of all dead letters among these offsets, which can then never be applied.
-    pub async fn give_up(&self, partition: i32, offsets: Range<u64>) -> Result<(), Error> {
+    pub async fn give_up(&self, partition: i32, offsets: Range<u64>, has_rows: bool) -> Result<(), Error> {
         self.close_below(self.lost_mark(partition), offsets.end).await?;
-        match offsets.start {
-            0 => self.close_below(self.calls(partition), offsets.end).await,
-            first => self.close_gaps(partition, &[first..=offsets.end - 1]).await,
+        if offsets.start > 0 {
+            return self.close_gaps(partition, &[offsets.start..=offsets.end - 1], has_rows).await;
         }
+        self.close_below(self.calls(partition), offsets.end).await?;
+        if has_rows {
+            self.close_below(rows_of(&self.calls(partition)), *row_ids(offsets.end..=offsets.end).start()).await?;
+        }
+        Ok(())
     }
 
     /// The offset below which a partition's dead letters may have been given up.
@@ -435,6 +446,13 @@ impl<'a> Ledger<'a> {
 
     pub async fn close_below(&self, source: Source, below: u64) -> Result<(), Error> {
         Ok(persist(|| self.client.close(source.clone(), below)).await.map(drop)?)
+    }
+
+    pub async fn close_runs(&self, source: &Source, runs: &[RangeInclusive<u64>]) -> Result<(), Error> {
+        for runs in runs.chunks(BATCH_UPDATES_MAX) {
+            persist(|| self.client.close_runs(source.clone(), runs)).await?;
+        }
+        Ok(())
     }
 
     async fn list(&self) -> Result<BTreeMap<Source, SourceStatus>, Error> {
@@ -456,9 +474,20 @@ impl<'a> Ledger<'a> {
     }
 }
 
+/// The source of the calls in those records of a partition that have several rows.
+pub(crate) fn rows_of(calls: &Source) -> Source {
+    Source::new(format!("{calls}:rows")).expect("it is as long as the longest name")
+}
+
+/// The ids of all rows that the records at these offsets could have.
+pub(crate) fn row_ids(offsets: RangeInclusive<u64>) -> RangeInclusive<u64> {
+    let first = |offset: u64| offset.saturating_mul(RECORD_ROWS_MAX as u64);
+    first(*offsets.start())..=first(*offsets.end()).saturating_add(RECORD_ROWS_MAX as u64 - 1)
+}
+
 /// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
 fn ends_like_a_partition(name: &str) -> bool {
-    let unmarked = [":read", ":lost", ":last", ":void", ":term", ":skip", ":from", ":redo", ":used"]
+    let unmarked = [":read", ":lost", ":last", ":void", ":term", ":skip", ":from", ":redo", ":used", ":rows"]
         .iter()
         .find_map(|mark| name.strip_suffix(mark));
     unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())

@@ -6,6 +6,7 @@
 mod alerts;
 mod beginning;
 mod calls;
+mod dates;
 mod dead_letters;
 mod figures;
 mod fingerprint;
@@ -13,12 +14,10 @@ mod follower;
 mod group;
 mod gzip;
 mod holes;
-mod imported;
 mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
-mod matched_rows;
 mod matches;
 mod prefetch;
 mod probe;
@@ -26,18 +25,22 @@ mod progress;
 mod record_ids;
 mod recovery;
 mod rereading;
+mod sample;
+mod scrutiny;
 mod succession;
 mod topic;
 mod walker;
 
+use std::time::{Duration, Instant};
+
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;
 pub use figures::Figures;
-pub use imported::EqualCalls;
 pub use kafka::Kafka;
 pub use mapping::Mapping;
 use rdkafka::error::KafkaError;
 pub use recovery::{Recovered, recover};
+pub use sample::{Sampled, sample};
 use tidewater_storage::kafka::explain;
 
 /// Why a feed has stopped.
@@ -83,6 +86,22 @@ impl From<KafkaError> for Error {
             KafkaError::ClientConfig(..) => Self::Setup(explain(error)),
             other => Self::Kafka(other.to_string()),
         }
+    }
+}
+
+/// Spaces out the warnings about something that goes on.
+#[derive(Default)]
+struct Reminder(Option<Instant>);
+
+impl Reminder {
+    const EVERY: Duration = Duration::from_secs(10);
+
+    fn is_due(&mut self) -> bool {
+        let is_due = self.0.is_none_or(|at| at.elapsed() >= Self::EVERY);
+        if is_due {
+            self.0 = Some(Instant::now());
+        }
+        is_due
     }
 }
 

@@ -1,22 +1,27 @@
-//! From a Kafka record to a call. The rules are those of files, in `tidewater_records`.
+//! From a Kafka record to its calls. The rules are those of files, in `tidewater_records`.
 
-use tidewater_model::{Edge, Fields};
-use tidewater_records::Decoder;
-pub(crate) use tidewater_records::Flaw;
-
-/// An insert, and its fields if it has any.
-pub(crate) type Call = (Edge, Option<Fields>);
+use rdkafka::Message;
+use rdkafka::message::OwnedMessage;
+pub(crate) use tidewater_records::{Contents, Flaw};
+use tidewater_records::{Decoder, Timestamp};
 
 /// Which fields of a record make a call.
 #[derive(Clone, Debug)]
-pub struct Mapping(pub Decoder);
+pub struct Mapping {
+    /// How a row is read.
+    pub decoder: Decoder,
+    /// Whether Kafka's timestamp dates a record that lacks `time`, even if another field looks like its time.
+    pub trusts_timestamps: bool,
+}
 
 impl Mapping {
-    /// Kafka's own timestamp stands in for a `time` that the record lacks.
-    pub(crate) fn call(&self, payload: &[u8], timestamp_ms: Option<i64>) -> Result<Call, Flaw> {
-        self.0.call_with_fields(
-            payload,
-            timestamp_ms.and_then(|milliseconds| milliseconds.div_euclid(1000).try_into().ok()),
-        )
+    pub(crate) fn read(&self, record: &OwnedMessage) -> Contents {
+        self.read_as_of(record, record.timestamp().to_millis())
+    }
+
+    /// For a letter, whose record had a timestamp of its own.
+    pub(crate) fn read_as_of(&self, record: &OwnedMessage, milliseconds: Option<i64>) -> Contents {
+        let timestamp = Timestamp { milliseconds, is_trusted: self.trusts_timestamps };
+        self.decoder.contents(record.payload().unwrap_or_default(), timestamp)
     }
 }

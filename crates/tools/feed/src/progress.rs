@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use crate::fingerprint::Fingerprint;
 use crate::group::Place;
-use crate::ledger::LastRecord;
+use crate::ledger::{LastRecord, Standing};
 
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
@@ -21,6 +21,8 @@ pub(crate) struct Progress {
     settled_below: u64,
     /// The offsets between those two that have no record. In order.
     gaps: Vec<RangeInclusive<u64>>,
+    /// Those between them whose batches could not be unpacked.
+    unreadable: Vec<RangeInclusive<u64>>,
     /// How many records between them were set aside.
     letters: usize,
     has_had_record: bool,
@@ -29,6 +31,8 @@ pub(crate) struct Progress {
     leader_epoch: Option<u32>,
     /// The end of the last history that was skipped.
     skipped_below: u64,
+    /// Whether any of the partition's records has had several rows.
+    pub has_rows: bool,
 }
 
 impl Progress {
@@ -38,16 +42,19 @@ impl Progress {
             read_below: offset,
             settled_below: offset,
             gaps: Vec::new(),
+            unreadable: Vec::new(),
             letters: 0,
             has_had_record: false,
             last_record: None,
             leader_epoch: None,
             skipped_below: 0,
+            has_rows: false,
         }
     }
 
-    pub(crate) fn resuming(Place { read_below, skipped_below }: Place) -> Self {
-        Self { skipped_below, ..Self::starting_at(read_below) }
+    pub(crate) fn resuming(standing: Standing) -> Self {
+        let Place { read_below, skipped_below } = standing.into();
+        Self { skipped_below, has_rows: standing.has_rows, ..Self::starting_at(read_below) }
     }
 
     pub(crate) fn place(&self) -> Place {
@@ -84,6 +91,15 @@ impl Progress {
         &self.gaps
     }
 
+    /// The offsets that have been read, and that no batch has marked so, in a partition whose mark is at `marked_below`.
+    ///
+    /// No offset of a batch is among them, so a cluster that has lost one keeps its mark below that. Before the first
+    /// record the mark is left behind, since one that is beyond the last record stands for an operator's skip.
+    pub(crate) fn unmarked(&self, marked_below: u64) -> Vec<RangeInclusive<u64>> {
+        let before = (self.has_had_record && marked_below < self.first).then(|| marked_below..=self.first - 1);
+        before.into_iter().chain(self.gaps.iter().chain(&self.unreadable).cloned()).collect()
+    }
+
     /// Whether offsets without a record have been passed since the last record, and have yet to be settled.
     pub(crate) fn ends_with_gap(&self) -> bool {
         self.gaps.last().is_some_and(|gap| gap.end() + 1 == self.read_below)
@@ -102,6 +118,7 @@ impl Progress {
         self.note_record(*offsets.start());
         self.note_letter();
         self.read_below = offsets.end() + 1;
+        self.unreadable.push(offsets);
     }
 
     pub(crate) fn note_letter(&mut self) {
@@ -125,6 +142,7 @@ impl Progress {
     pub(crate) fn settle(&mut self) {
         (self.settled_below, self.letters) = (self.read_below, 0);
         self.gaps.clear();
+        self.unreadable.clear();
     }
 }
 

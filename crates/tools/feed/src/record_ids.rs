@@ -1,10 +1,11 @@
 //! The source under which each record's call is written.
 //!
-//! That is the feed's own, unless a source that it succeeds may have applied the record's letter
-//! [ahead](crate::ledger::Standing::ahead_of) of its feed. Kafka may have given that offset out again since, so the record
-//! is held against the letter.
+//! That is the feed's own, unless a source that it succeeds has a letter of the record, as after a restore. The letter may
+//! be recovered at any time, so the record has only that letter's id. Kafka may have given the offset out again since, so
+//! the record is held against the letter.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset};
@@ -12,54 +13,64 @@ use tidewater_model::Source;
 use tidewater_model::hash::checksum;
 
 use crate::dead_letters::Origin;
-use crate::inserts::Insert;
+use crate::inserts::Entry;
 use crate::ledger::Ledger;
-use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::topic::TopicId;
 use crate::{CallFeed, Error};
 
-/// A record's partition, offset and timestamp, and the checksum of its payload if its letter has that.
-type Likeness = (i32, u64, Option<i64>, Option<u64>);
+/// A record's partition, offset and timestamp, and the checksum of its payload.
+type Likeness = (i32, u64, Option<i64>, u64);
 
 pub(crate) struct RecordIds<'a> {
     feed: &'a CallFeed,
-    forerunners: BTreeMap<Likeness, Source>,
+    letters: BTreeMap<Likeness, Source>,
+    /// By partition and last offset. A pointer stands for whatever its offsets hold when it is tried.
+    pointers: BTreeMap<(i32, u64), (RangeInclusive<u64>, Source)>,
 }
 
 impl<'a> RecordIds<'a> {
     pub async fn find(feed: &'a CallFeed, ledger: &Ledger<'_>, topic: TopicId, partitions: i32) -> Result<Self, Error> {
-        let (mut ahead, mut forerunners) = (BTreeMap::new(), BTreeMap::new());
+        // For each source of calls, the offset from which its letters are of records that its own feed has not read.
+        let mut unread_from = BTreeMap::new();
         for name in ledger.other_sources(topic).await?.into_iter().filter(|_| !feed.count_again) {
             let (other, own) = (ledger.of_source(&name)?, ledger.standings(0..partitions).await?);
             for (partition, standing) in other.standings(0..partitions).await? {
-                ahead.insert((name.clone(), partition), (standing.ahead_of(&own[&partition]), other.calls(partition)));
+                unread_from.insert(other.calls(partition), standing.marked_below.max(own[&partition].beginning));
             }
         }
-        if ahead.values().any(|(offsets, _)| !offsets.is_empty()) {
+        let mut ids = Self { feed, letters: BTreeMap::new(), pointers: BTreeMap::new() };
+        if !unread_from.is_empty() {
             let note = |origin: Origin, letter: &OwnedMessage| {
-                let Origin { name, topic_id, partition, offset, timestamp_ms, points_to, .. } = origin;
-                if let Some((offsets, source)) = ahead.get(&(name, partition))
-                    && topic_id == topic
-                    && offsets.contains(&offset)
-                {
-                    let payload = points_to.is_none().then(|| checksum_of(letter));
-                    forerunners.insert((partition, offset, timestamp_ms, payload), source.clone());
+                let (Origin { partition, offset, timestamp_ms, .. }, offsets) = (&origin, origin.offsets());
+                let source = origin.id_source.as_ref().unwrap_or(&origin.source);
+                if origin.topic_id != topic || unread_from.get(source).is_none_or(|first| offsets.end() < first) {
+                    return;
+                }
+                if origin.points_to.is_some() {
+                    ids.pointers.insert((*partition, *offsets.end()), (offsets, source.clone()));
+                } else {
+                    ids.letters.insert((*partition, *offset, *timestamp_ms, checksum_of(letter)), source.clone());
                 }
             };
             for_each_letter(feed, note).await?;
         }
-        Ok(Self { feed, forerunners })
+        Ok(ids)
     }
 
-    /// A record's call with its id. The feed's `own` source is that of the record's partition.
-    pub fn insert<T>(&self, record: &OwnedMessage, own: &Source, origin: T) -> Result<Insert<T>, Flaw> {
-        let (offset, timestamp) = (record.offset().cast_unsigned(), record.timestamp().to_millis());
-        let (call, fields) = self.feed.mapping.call(record.payload().unwrap_or_default(), timestamp)?;
-        let find = |payload| self.forerunners.get(&(record.partition(), offset, timestamp, payload));
-        let forerunner =
-            if self.forerunners.is_empty() { None } else { find(Some(checksum_of(record))).or(find(None)) };
-        Ok(Insert { source: forerunner.unwrap_or(own).clone(), offset, call, fields, origin })
+    /// A record's calls with its id. The feed's `own` source is that of the record's partition.
+    pub fn entry(&self, record: &OwnedMessage, own: &Source) -> Entry {
+        let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
+        let likeness = || (partition, offset, record.timestamp().to_millis(), checksum_of(record));
+        let of_letter = if self.letters.is_empty() { None } else { self.letters.get(&likeness()) };
+        let source = of_letter.or_else(|| self.of_pointer(partition, offset)).unwrap_or(own).clone();
+        Entry { source, offset, contents: self.feed.mapping.read(record), is_among_rows: false }
+    }
+
+    /// The earlier source that has a pointer to this offset, if any has.
+    pub fn of_pointer(&self, partition: i32, offset: u64) -> Option<&Source> {
+        let (_, (offsets, source)) = self.pointers.range((partition, offset)..=(partition, u64::MAX)).next()?;
+        offsets.contains(&offset).then_some(source)
     }
 }
 
@@ -72,8 +83,7 @@ pub(crate) async fn ensure_used_by_letters(
 ) -> Result<(), Error> {
     let mut has_letter = false;
     let note = |origin: Origin, _: &OwnedMessage| {
-        let last = origin.points_to.map_or(origin.offset, |(_, last)| last);
-        has_letter |= origin.partition == partition && last >= below - 1;
+        has_letter |= origin.partition == partition && *origin.offsets().end() >= below - 1;
     };
     for_each_letter(feed, note).await?;
     if has_letter {

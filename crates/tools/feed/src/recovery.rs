@@ -4,8 +4,7 @@
 //! Feeds of several clusters may share a topic of letters. A cluster needs only those of its own feeds, and of the feeds
 //! of the clusters that it was restored from.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 use rdkafka::consumer::{Consumer, StreamConsumer};
@@ -13,16 +12,17 @@ use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::{Client, ClusterId};
-use tidewater_model::{BATCH_UPDATES_MAX, Source};
+use tidewater_model::{Imported, Source};
 
+use crate::dates::Dates;
 use crate::dead_letters::Origin;
-use crate::imported::EqualCalls;
-use crate::inserts::{CallWriter, Insert};
+use crate::inserts::{CallWriter, Entry};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::{Ledger, Standing};
-use crate::mapping::{Call, Flaw};
+use crate::mapping::{Contents, Flaw};
 use crate::prefetch::within_memory;
 use crate::probe::{Found, Probe};
+use crate::scrutiny::Scrutiny;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Kafka, Mapping};
 
@@ -39,13 +39,18 @@ pub struct Recovered {
     pub ambiguous: u64,
     /// The cluster gets the calls of these in another way, or was told to skip them.
     pub needless: u64,
+    /// Of the calls, these were left out as older than the window.
+    pub old: u64,
+    /// Of the calls, these were left out since an imported file supplies their times.
+    pub imported: u64,
     /// These were not set aside by a feed, or are of another topic than the cluster knows by that name.
     pub foreign: u64,
 }
 
 impl Recovered {
-    fn count_of(&mut self, is_doubtful: bool) -> &mut u64 {
-        if is_doubtful { &mut self.doubtful } else { &mut self.calls }
+    fn count_flaw(&mut self, flaw: &Flaw) {
+        self.unreadable += 1;
+        self.ambiguous += u64::from(flaw.is_ambiguous());
     }
 }
 
@@ -55,12 +60,12 @@ pub async fn recover(
     topic: &str,
     mapping: &Mapping,
     client: &Client,
-    equal_calls: EqualCalls,
+    imported: Imported,
 ) -> Result<Recovered, Error> {
     tracing::info!("trying the letters in {topic}");
     let client = client.for_feed();
-    within_memory(async || Recovery::open(kafka, topic, mapping, &client, equal_calls, None).await?.catch_up().await)
-        .await
+    let (writer, scrutiny) = (CallWriter { client: &client, imported }, Scrutiny::new(kafka, topic, mapping, false));
+    within_memory(async || Recovery::open(kafka, topic, mapping, writer, &scrutiny, None).await?.catch_up().await).await
 }
 
 enum Arrival {
@@ -86,12 +91,22 @@ struct Partition {
     lost_below: u64,
     /// The topic's other sources, and their standings.
     others: Vec<(Source, Standing)>,
+    /// Whether the letters are those of the very feed that tries them, which has made sure that it begins where the
+    /// other sources end.
+    is_feeds_own: bool,
 }
 
 impl Partition {
-    /// An earlier source that may have applied this offset's letter [ahead](Standing::ahead_of) of its feed.
-    fn forerunner(&self, offset: u64) -> Option<&Source> {
-        self.others.iter().find(|(_, other)| other.ahead_of(&self.standing).contains(&offset)).map(|(source, _)| source)
+    /// The earlier source whose id a letter's record has, if it is not that of the letter's own.
+    ///
+    /// The letters of earlier releases do not say. Theirs is one that may have applied a letter of the same offset
+    /// [ahead](Standing::ahead_of) of its feed.
+    fn forerunner(&self, origin: &Origin, offset: u64) -> Option<&Source> {
+        let is_it = |(source, other): &&(Source, Standing)| match &origin.id_source {
+            Some(named) => named == source,
+            None => !self.is_feeds_own && other.ahead_of(&self.standing).contains(&offset),
+        };
+        self.others.iter().find(is_it).map(|(source, _)| source)
     }
 
     /// Whether the feed of another source, `heir`, may try this offset's letter. It may not if any source but the letter's
@@ -107,7 +122,9 @@ impl Partition {
         let has_read = |(_, other): &(Source, Standing)| {
             (other.skipped_below.unwrap_or(0)..other.applied_below()).contains(&offset)
         };
-        if is_own {
+        if self.is_feeds_own {
+            true
+        } else if is_own {
             offset < self.standing.applied_below() || !self.others.iter().any(has_read)
         } else {
             offset >= self.standing.read_below && self.others.is_empty()
@@ -116,7 +133,10 @@ impl Partition {
 }
 
 /// A record's offset, and what the mapping makes of it.
-type Reading = (u64, Result<Call, Flaw>);
+type Reading = (u64, Contents);
+
+/// A record to write, and whether its id may have been given up.
+type Tried = (Entry, bool);
 
 /// A reader of dead letters, from the oldest on.
 pub(crate) struct Recovery<'a> {
@@ -128,6 +148,8 @@ pub(crate) struct Recovery<'a> {
     mapping: &'a Mapping,
     client: &'a Client,
     writer: CallWriter<'a>,
+    scrutiny: &'a Scrutiny<'a>,
+    dates: Dates<'a>,
     /// If it is given, only the letters of this feed's source are tried, and those of the sources that it succeeds.
     only: Option<&'a CallFeed>,
     /// What the cluster makes of each name and topic that have come up.
@@ -146,8 +168,8 @@ impl<'a> Recovery<'a> {
         kafka: &'a Kafka,
         topic: &'a str,
         mapping: &'a Mapping,
-        client: &'a Client,
-        equal_calls: EqualCalls,
+        writer: CallWriter<'a>,
+        scrutiny: &'a Scrutiny<'a>,
         only: Option<&'a CallFeed>,
     ) -> Result<Self, Error> {
         let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic).await?));
@@ -157,8 +179,10 @@ impl<'a> Recovery<'a> {
             consumer: kafka.lone_consumer()?,
             places: unfinished.iter().map(|&partition| (partition, Offset::Beginning)).collect(),
             mapping,
-            client,
-            writer: CallWriter::new(client, equal_calls),
+            client: writer.client,
+            writer,
+            scrutiny,
+            dates: Dates::new(writer.client),
             only,
             bindings: BTreeMap::new(),
             kin: BTreeMap::new(),
@@ -196,27 +220,27 @@ impl<'a> Recovery<'a> {
         });
         let (arrived, is_blocked) = sift(arrivals.await)?;
         drop(stream);
-        let mut inserts = Vec::new();
+        let mut tried = Vec::new();
         for arrival in arrived {
             match arrival {
                 Arrival::End(partition) => _ = self.unfinished.remove(&partition),
                 Arrival::Letter(origin, letter) => {
                     self.places.insert(letter.partition(), Offset::Offset(letter.offset() + 1));
-                    inserts.extend(self.read(origin, &letter).await?);
+                    tried.extend(self.read(origin, &letter).await?);
                 }
             }
         }
-        for insert in &inserts {
-            *self.recovered.count_of(insert.origin) += 1;
+        let (mut entries, doubts): (Vec<_>, Vec<_>) = tried.into_iter().unzip();
+        if !entries.is_empty() {
+            self.scrutiny.admit(entries.iter().map(|it| &it.contents), &BTreeMap::new()).await?;
         }
-        while !inserts.is_empty() {
-            let batch = inserts.drain(..inserts.len().min(BATCH_UPDATES_MAX)).collect();
-            for is_doubtful in self.writer.write(batch).await? {
-                *self.recovered.count_of(is_doubtful) -= 1;
-                self.recovered.unreadable += 1;
-            }
+        self.recovered.old += self.dates.leave_out_old(&mut entries).await?;
+        self.recovered.imported += self.writer.write(&mut entries).await?;
+        for (Entry { contents, .. }, is_doubtful) in entries.iter().zip(doubts) {
+            let count = if is_doubtful { &mut self.recovered.doubtful } else { &mut self.recovered.calls };
+            *count += contents.calls.len() as u64;
+            contents.flaw.iter().for_each(|flaw| self.recovered.count_flaw(flaw));
         }
-        self.writer.confirm().await?;
         if is_blocked {
             self.pass_unreadable().await?;
         }
@@ -241,8 +265,8 @@ impl<'a> Recovery<'a> {
         Ok(self.go_to_places()?)
     }
 
-    /// The letter's calls, and for each whether its id may have been given up. Only a pointer can have several.
-    async fn read(&mut self, origin: Option<Origin>, letter: &OwnedMessage) -> Result<Vec<Insert<bool>>, Error> {
+    /// The letter's records that have calls. Only a pointer can have several.
+    async fn read(&mut self, origin: Option<Origin>, letter: &OwnedMessage) -> Result<Vec<Tried>, Error> {
         let origin =
             origin.filter(|origin| self.only.is_none_or(|feed| feed.source == origin.name || !feed.count_again));
         let Some((ledger, origin)) = origin.and_then(|it| Some((Ledger::new(self.client, &it.name).ok()?, it))) else {
@@ -267,42 +291,39 @@ impl<'a> Recovery<'a> {
         ledger: &Ledger<'_>,
         letter: &OwnedMessage,
         is_own: bool,
-    ) -> Result<Vec<Insert<bool>>, Error> {
+    ) -> Result<Vec<Tried>, Error> {
         let readings = if let Some((topic, last)) = &origin.points_to {
             self.follow(origin, topic, *last).await?
         } else {
-            vec![(origin.offset, self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms))]
+            vec![(origin.offset, self.mapping.read_as_of(letter, origin.timestamp_ms))]
         };
         let heir = self.only.filter(|feed| feed.source != origin.name).map(|feed| ledger.of_source(&feed.source));
         let heir = heir.transpose()?.map(|ledger| ledger.calls(origin.partition));
-        let mut inserts = Vec::new();
-        for (offset, reading) in readings {
-            match reading {
-                Ok((call, fields)) => match self.partition(origin, ledger).await? {
-                    partition
-                        if partition.needs(offset, is_own)
-                            && heir.iter().all(|it| partition.is_left_to(it, offset)) =>
-                    {
-                        let source =
-                            partition.forerunner(offset).cloned().unwrap_or_else(|| ledger.calls(origin.partition));
-                        let is_doubtful = offset < partition.lost_below;
-                        inserts.push(Insert { source, offset, call, fields, origin: is_doubtful });
-                    }
-                    _ => self.recovered.needless += 1,
-                },
-                Err(flaw) => {
-                    self.recovered.unreadable += 1;
-                    self.recovered.ambiguous += u64::from(flaw.is_ambiguous());
-                }
+        let mut tried = Vec::new();
+        for (offset, contents) in readings {
+            if contents.calls.is_empty() {
+                contents.flaw.iter().for_each(|flaw| self.recovered.count_flaw(flaw));
+                continue;
+            }
+            let partition = self.partition(origin, ledger).await?;
+            if partition.needs(offset, is_own) && heir.iter().all(|it| partition.is_left_to(it, offset)) {
+                let forerunner = partition.forerunner(origin, offset);
+                let is_among_rows = forerunner.is_none() && partition.standing.has_rows;
+                let source = forerunner.cloned().unwrap_or_else(|| ledger.calls(origin.partition));
+                tried.push((Entry { source, offset, contents, is_among_rows }, offset < partition.lost_below));
+            } else {
+                self.recovered.needless += 1;
             }
         }
-        Ok(inserts)
+        Ok(tried)
     }
 
     /// The offsets and calls of the records that a pointer stands for. What cannot be had any more is one that is no call.
     async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<Reading>, Error> {
-        let (nothing, home) =
-            (vec![(origin.offset, Err(Flaw::Unreadable("to be had from its topic")))], Topic::new(self.kafka, topic)?);
+        let (nothing, home) = (
+            vec![(origin.offset, Flaw::Unreadable("to be had from its topic").into())],
+            Topic::new(self.kafka, topic)?,
+        );
         loop {
             let partitions = self.kafka.partitions(topic).await?.unwrap_or(0);
             let Some(first) = i64::try_from(origin.offset).ok().filter(|_| (origin.partition as usize) < partitions)
@@ -315,8 +336,7 @@ impl<'a> Recovery<'a> {
                 && let offset = record.offset().cast_unsigned()
                 && offset <= last
             {
-                let call = self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis());
-                calls.push((offset, call));
+                calls.push((offset, self.mapping.read(record)));
                 found = if offset < last { probe.next().await? } else { Found::Nothing };
             }
             if calls.is_empty() {
@@ -368,14 +388,12 @@ impl<'a> Recovery<'a> {
         let finding = async move {
             ledger.claim(&[number]).await?;
             let standing = ledger.close_skipped(number..=number, None).await?[&number];
-            // A feed has made sure already that its source begins where the others end.
-            let names = if is_feeds_own { Vec::new() } else { ledger.other_sources(origin.topic_id).await? };
             let mut others = Vec::new();
-            for name in names {
+            for name in ledger.other_sources(origin.topic_id).await? {
                 let other = ledger.of_source(&name)?;
                 others.push((other.calls(number), other.standings(number..=number).await?[&number]));
             }
-            Ok(Partition { standing, lost_below: ledger.lost_below(number).await?, others })
+            Ok(Partition { standing, lost_below: ledger.lost_below(number).await?, others, is_feeds_own })
         };
         remembered(&mut self.partitions, (origin.name.clone(), number), finding).await
     }
@@ -388,7 +406,7 @@ async fn remembered<K: Ord, V>(
     finding: impl Future<Output = Result<V, Error>>,
 ) -> Result<&V, Error> {
     Ok(match known.entry(key) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert(Box::pin(finding).await?),
+        btree_map::Entry::Occupied(entry) => entry.into_mut(),
+        btree_map::Entry::Vacant(entry) => entry.insert(Box::pin(finding).await?),
     })
 }

@@ -6,7 +6,7 @@ use rdkafka::{Message, Offset};
 use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
 use crate::Error;
-use crate::inserts::Insert;
+use crate::inserts::Entry;
 use crate::probe::Probe;
 use crate::record_ids::RecordIds;
 use crate::topic::Topic;
@@ -18,18 +18,22 @@ pub(crate) async fn first_calls(
     ids: &RecordIds<'_>,
     (partition, source): (i32, &Source),
     offsets: Range<u64>,
-) -> Result<(Vec<Insert<()>>, u64), Error> {
-    let (mut inserts, mut next) = (Vec::new(), offsets.start);
+) -> Result<(Vec<Entry>, u64), Error> {
+    let (mut entries, mut calls, mut next) = (Vec::new(), 0, offsets.start);
     let mut found = probe.at(partition, Offset::Offset(next.cast_signed())).await?;
     while let Some(record) = probe.readable(partition, found).await? {
         next = record.offset().cast_unsigned() + 1;
-        inserts.extend(ids.insert(&record, source, ()).ok().filter(|it| offsets.contains(&it.offset)));
-        if next >= offsets.end || inserts.len() == BATCH_UPDATES_MAX {
-            return Ok((inserts, next));
+        let entry = ids.entry(&record, source);
+        if offsets.contains(&entry.offset) && !entry.contents.calls.is_empty() {
+            calls += entry.contents.calls.len();
+            entries.push(entry);
+        }
+        if next >= offsets.end || calls >= BATCH_UPDATES_MAX {
+            return Ok((entries, next));
         }
         found = probe.next().await?;
     }
     // Kafka may have deleted the records that came next, and still have later ones.
     let oldest = topic.offsets(partition).await?.start;
-    Ok((inserts, if oldest > next { oldest } else { offsets.end }))
+    Ok((entries, if oldest > next { oldest } else { offsets.end }))
 }

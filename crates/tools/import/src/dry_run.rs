@@ -5,14 +5,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use tidewater_command::inputs::{skipped_lines_note, time_warning};
-use tidewater_command::output::{table, utc};
-use tidewater_model::{Edge, Fields};
+use tidewater_command::output::utc;
+use tidewater_command::preview::{ROWS_SHOWN, preview};
 
 use super::file::{CheckedFile, Rules, Summary};
 use super::search::Probes;
 use super::{RowsLeftOut, progress_bar};
-
-const ROWS_SHOWN: usize = 10;
 
 pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
     // Bad rows are counted to the end, and not only the first reported.
@@ -56,31 +54,10 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
 fn first_rows(path: &Path, rules: &Rules) -> Result<String> {
     let mut file = rules.fields.open(path)?;
     let mut rows = Vec::new();
-    let mut fields = Vec::new();
     while rows.len() < ROWS_SHOWN
         && let Some(row) = file.next_row()?
     {
-        let place = row.place.to_string();
-        fields.push(row.fields.map(field_cells).unwrap_or_default());
-        rows.push(match row.call {
-            Ok(Edge { src, dst, weight, time }) => {
-                [place, src.to_string(), dst.to_string(), weight.to_string(), utc(time)]
-            }
-            Err(flaw) => {
-                let bad = flaw.field().map_or("bad row".into(), |field| format!("bad `{field}`"));
-                [place, bad, String::new(), String::new(), String::new()]
-            }
-        });
+        rows.push((row.place.to_string(), row.call.map(|call| (call, row.fields))));
     }
-    if rules.fields.of_call.is_empty() {
-        return Ok(table(["", "Caller", "Callee", "Calls", "Time"], rows));
-    }
-    let headings = ["", "Caller", "Callee", "Calls", "Time", "Duration", "Kind", "Answered", "IMEI", "Cell"];
-    let whole_rows = rows.into_iter().zip(fields).filter_map(|(call, fields)| [call, fields].concat().try_into().ok());
-    Ok(table(headings, whole_rows))
-}
-
-fn field_cells(Fields { duration, kind, is_answered, imei, cell }: Fields) -> [String; 5] {
-    let key = |value: u64| if value == 0 { String::new() } else { value.to_string() };
-    [duration.to_string(), kind.name().into(), is_answered.to_string(), key(imei), key(cell)]
+    Ok(preview(rows, !rules.fields.of_call.is_empty()))
 }

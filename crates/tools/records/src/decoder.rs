@@ -1,7 +1,10 @@
 //! From one record of CSV or JSON to a call.
 
-use tidewater_model::{Edge, Fields, Time};
+mod topic;
 
+use tidewater_model::Time;
+
+pub use self::topic::{Contents, RECORD_ROWS_MAX, Timestamp, TopicCall};
 use crate::convention::Clue;
 use crate::first_times::{FirstTimes, Spoilt};
 use crate::json::Object;
@@ -80,20 +83,6 @@ impl Decoder {
         matches!(self.encoding, Encoding::Json)
     }
 
-    /// Reads a record of a topic. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
-    pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
-        self.call_with_fields(record, own_time).map(|(call, _)| call)
-    }
-
-    /// The same, with the call's fields if it has any.
-    pub fn call_with_fields(&self, record: &[u8], own_time: Option<Time>) -> Result<(Edge, Option<Fields>), Flaw> {
-        self.with_values(self.unframed(record)?, |values| {
-            let Mapping { numbering, if_ambiguous, .. } = self.mapping;
-            let call = self.mapping.call(values, own_time, |text| numbering.parse(text, if_ambiguous))?;
-            self.mapping.check_time(values, false).map(|()| (call.edge, call.fields))
-        })
-    }
-
     /// Reads a line of a file.
     #[inline]
     pub(crate) fn read(&self, line: &[u8], preference: Option<Preference>) -> Result<Call, Flaw> {
@@ -102,9 +91,15 @@ impl Decoder {
         }
         let texts = self.json_texts(line)?;
         let mut call = self.mapping.call_in_file(json_values(&texts), preference, false)?;
-        let (names, first) = (self.mapping.fields.names(), FIELDS - FieldMapping::COUNT);
-        call.signs.lacks = std::array::from_fn(|index| names[index].is_some() && texts[first + index].is_none());
+        call.signs.lacks = self.members_lacking(&texts);
         Ok(call)
+    }
+
+    /// For each field of a call, whether it is named and an object has no such member.
+    #[inline]
+    fn members_lacking(&self, texts: &[Option<String>; FIELDS]) -> [bool; FieldMapping::COUNT] {
+        let (names, first) = (self.mapping.fields.names(), FIELDS - FieldMapping::COUNT);
+        std::array::from_fn(|index| names[index].is_some() && texts[first + index].is_none())
     }
 
     /// What a line's numbers show, by another numbering than the mapping's.
@@ -141,17 +136,6 @@ impl Decoder {
         let columns = if let Encoding::Csv { columns, .. } = &self.encoding { &columns[..] } else { &[] };
         self.with_values(line, |values| Ok(first_times.check(&self.mapping, values, time, columns)))
             .map_err(Spoilt::Row)?
-    }
-
-    /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.
-    fn unframed<'a>(&self, record: &'a [u8]) -> Result<&'a [u8], Flaw> {
-        match (record, &self.encoding) {
-            ([0, _, _, _, _, json @ ..], Encoding::Json) if json.trim_ascii().starts_with(b"{") => Ok(json),
-            ([0, _, _, _, _, _, ..], _) => {
-                Err(Flaw::Unreadable("text: it has a schema registry's frame, and Avro and Protobuf are not read"))
-            }
-            _ => Ok(record.strip_prefix("\u{feff}".as_bytes()).unwrap_or(record)),
-        }
     }
 
     #[inline]

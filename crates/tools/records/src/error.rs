@@ -80,7 +80,7 @@ pub enum Error {
     Parquet(parquet::errors::ParquetError),
     #[error("there is no column `{name}` among {:.500}; name the right one with --{option}", columns.join(", "))]
     NoColumn { name: String, option: &'static str, columns: Vec<String> },
-    #[error("no row has a member `{name}`; name the right one with --{option}, or read this file without that option")]
+    #[error("no row has a member `{name}`; name the right one with --{option}, or leave that option out")]
     NoMember { name: String, option: &'static str },
     #[error(
         "the durations in `{0}` can hardly be seconds, with so many of over 18 hours. Give --duration-unit \

@@ -228,8 +228,20 @@ impl Mapping {
         preference: Option<Preference>,
         is_localised: bool,
     ) -> Result<Call, Flaw> {
+        self.call_with_signs(values, None, preference, is_localised)
+    }
+
+    /// The same for a row that may have come with a time of its own.
+    #[inline]
+    pub(crate) fn call_with_signs(
+        &self,
+        values: [Value<'_>; FIELDS],
+        own_time: Option<Time>,
+        preference: Option<Preference>,
+        is_localised: bool,
+    ) -> Result<Call, Flaw> {
         let mut call =
-            self.call(values, None, |text| number_cache::parse(self.numbering, text, preference, self.edition))?;
+            self.call(values, own_time, |text| number_cache::parse(self.numbering, text, preference, self.edition))?;
         call.signs.duration = DurationSigns::of(values[FIELDS - FieldMapping::COUNT], is_localised);
         Ok(call)
     }

@@ -5,15 +5,19 @@ use tidewater_model::{BulkChunk, Record};
 use super::remedies::{assert_each_once, closed_below, run_printed};
 use super::stops::{MAPPING, assert_stops};
 use super::*;
+use crate::gate::Gate;
 use crate::halts::{await_halt, log};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_that_the_cluster_has_lost_come_back_once() {
     let kafka = Kafka::start();
-    in_parallel(0..4, async |scene| match scene {
+    in_parallel(0..7, async |scene| match scene {
         0 => after_a_skip(&kafka).await,
         1 => from_the_letters_of_records_that_were_deleted_before_the_first(&kafka).await,
         2 => though_a_new_source_reads_the_records_of_recovered_letters(&kafka).await,
+        3 => though_letters_are_recovered_while_a_new_source_is_behind_them(&kafka, "behind", "").await,
+        4 => though_letters_are_recovered_while_a_new_source_is_behind_them(&kafka, "twice", MAPPING).await,
+        5 => after_a_return_to_a_copy_that_lacks_only_the_last_batch(&kafka).await,
         _ => though_two_feeds_set_each_others_calls_aside(&kafka).await,
     });
 }
@@ -102,6 +106,57 @@ async fn though_a_new_source_reads_the_records_of_recovered_letters(kafka: &Kafk
     let _mended = kafka.feed(&cluster, "calls --topic ahead --source heir");
     kafka.send_to("ahead", 0, other_calls(6..7)).await;
     assert_each_once(&cluster, 7).await;
+}
+
+/// The new source has started, and is held before its first batch. By its `mapping` it reads the letters' records as
+/// calls, or else sets them aside again, and reads those letters once it is restarted.
+async fn though_letters_are_recovered_while_a_new_source_is_behind_them(kafka: &Kafka, topic: &str, mapping: &str) {
+    let mut cluster = backed_up_after(kafka, topic, 1).await;
+    restore_under(&[], &mut cluster, "backup");
+    let (gate, mark) = (Gate::to(&cluster), format!("kafka:heir-{topic}:0:read"));
+    run(&cluster, &["sources", "close", &mark, "--below", "1"]).unwrap();
+    let heir = |options: &str| following(kafka, &cluster, format!("{topic} --source heir-{topic} {options}").trim());
+    gate.hold("POST /v1/updates");
+    let mut first = heir(&format!("--url {} {mapping}", gate.url));
+    gate.await_request().await;
+    let mut recovery = kafka.feed(&cluster, &format!("calls --topic {topic}-dead-letters --recover"));
+    recovery.wait();
+    assert!(edges(&cluster).await.len() == 6, "{}", recovery.output());
+    gate.open();
+    eventually("the heir to read on", async || closed_below(&cluster, &mark).await == Some(8)).await;
+    assert!(first.stop().success());
+
+    let restarted = heir("");
+    wait_for("the letters to be tried", || restarted.output().contains(" other records").then_some(()));
+    assert_each_once(&cluster, if mapping.is_empty() { 6 } else { 8 }).await;
+}
+
+/// The copy is taken while a batch is on its way, and put back before the feed has looked at the cluster again. A letter
+/// comes first, so that only the feed's marks say how far it has read.
+async fn after_a_return_to_a_copy_that_lacks_only_the_last_batch(kafka: &Kafka) {
+    kafka.create("copied", 1).await;
+    let mut cluster = start(&["--workers", "1"]).await;
+    let (gate, [data, copy]) = (Gate::to(&cluster), ["data", "copy"].map(|name| cluster.dir().join(name)));
+    let _feed = following(kafka, &cluster, &format!("copied {MAPPING} --url {}", gate.url));
+    kafka.send_to("copied", 0, ["junk".into()].into_iter().chain(calls(0..1))).await;
+    eventually("both records", async || closed_below(&cluster, "kafka:copied:0:read").await == Some(2)).await;
+
+    gate.hold("POST /v1/updates");
+    kafka.send_to("copied", 0, calls(1..2)).await;
+    gate.await_request().await;
+    assert!(cluster.supervisor().stop().success());
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.resume(&["--workers", "1"]);
+    gate.hold("GET /v1/sources");
+    assert_each_once(&cluster, 2).await;
+
+    assert!(cluster.supervisor().stop().success());
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy, data).unwrap();
+    cluster.resume(&["--workers", "1"]);
+    gate.open();
+    kafka.send_to("copied", 0, calls(2..3)).await;
+    assert_each_once(&cluster, 3).await;
 }
 
 async fn though_two_feeds_set_each_others_calls_aside(kafka: &Kafka) {

@@ -7,6 +7,7 @@ mod numbers;
 mod parquet_types;
 mod partitions;
 mod times;
+mod topics;
 
 use std::io::Write;
 use std::sync::Arc;

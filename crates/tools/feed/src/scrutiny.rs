@@ -1,0 +1,97 @@
+//! Keeping from the cluster the calls of a mapping that an import would refuse. What a feed has applied cannot be undone.
+//!
+//! A few records may leave that in doubt. The feed then looks at others in the topic, and if need be waits for more.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_records::{TopicSurvey, Verdict};
+use tokio::time::{Instant, sleep};
+
+use crate::kafka::RETRY_PAUSE;
+use crate::mapping::Contents;
+use crate::sample::Sampler;
+use crate::{Error, Kafka, Mapping, Reminder};
+
+/// How long calls wait that are only [odd](Verdict::Odd). That happens once.
+const ODD_WAIT: Duration = Duration::from_secs(10);
+
+/// What is known of how a mapping fits a topic. A feed's records and its letters share one.
+pub(crate) struct Scrutiny<'a> {
+    kafka: &'a Kafka,
+    topic: &'a str,
+    mapping: &'a Mapping,
+    /// Whether more records may come. Otherwise those that there are get the verdict of a file.
+    is_live: bool,
+    survey: RefCell<TopicSurvey>,
+    odd_since: Cell<Option<Instant>>,
+}
+
+impl<'a> Scrutiny<'a> {
+    pub fn new(kafka: &'a Kafka, topic: &'a str, mapping: &'a Mapping, is_live: bool) -> Self {
+        let survey = TopicSurvey::new(&mapping.decoder).into();
+        Self { kafka, topic, mapping, is_live, survey, odd_since: Cell::new(None) }
+    }
+
+    /// Returns once these records' calls may apply. They begin at `places` in the topic, unless they are letters.
+    pub async fn admit(
+        &self,
+        records: impl Iterator<Item = &Contents>,
+        places: &BTreeMap<i32, u64>,
+    ) -> Result<(), Error> {
+        records.for_each(|record| self.survey.borrow_mut().add(record));
+        let mut reminder = Reminder::default();
+        while self.doubt(false)?.is_some() {
+            self.consult_topic(places).await?;
+            if let Some(why) = self.doubt(true)? {
+                if reminder.is_due() {
+                    tracing::warn!("holding the calls of {} until more records have come: {why}", self.topic);
+                }
+                sleep(RETRY_PAUSE).await;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Why the calls must wait, if they must. It fails if they must never apply.
+    fn doubt(&self, has_consulted: bool) -> Result<Option<String>, Error> {
+        let is_last_word = has_consulted && !self.is_live;
+        let why = match self.survey.borrow().verdict() {
+            Verdict::Sound => return Ok(None),
+            Verdict::Wrong(why) => why,
+            Verdict::Lacking { why, are_many } if is_last_word || (has_consulted && are_many) => why,
+            Verdict::Odd(_) | Verdict::Unlikely(_) if is_last_word => return Ok(None),
+            Verdict::Odd(why) => {
+                self.odd_since.update(|since| since.or(Some(Instant::now())));
+                return Ok(self.odd_since.get().filter(|since| since.elapsed() < ODD_WAIT).map(|_| why));
+            }
+            Verdict::Lacking { why, .. } | Verdict::Unlikely(why) => return Ok(Some(why)),
+        };
+        Err(Error::Stuck(format!(
+            "the records of {} do not fit the mapping: {why}. The feed has stopped before them, and --dry-run shows how \
+             it reads them",
+            self.topic
+        )))
+    }
+
+    /// The records that follow say most about these. Only then are the latest of each partition looked at.
+    async fn consult_topic(&self, places: &BTreeMap<i32, u64>) -> Result<(), Error> {
+        let sampler = Sampler::new(self.kafka, self.topic, self.mapping).await?;
+        let following = Vec::from_iter(places.iter().map(|(&partition, &offset)| (partition, Some(offset))));
+        for stretches in [following, sampler.partitions().map(|partition| (partition, None)).collect()] {
+            let mut others = TopicSurvey::new(&self.mapping.decoder);
+            for (partition, from) in stretches {
+                sampler.glance(partition, from, |record| others.add(&record.contents)).await?;
+                let mut survey = self.survey.borrow_mut();
+                survey.consult(&others);
+                if matches!(survey.verdict(), Verdict::Sound | Verdict::Wrong(_)) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+}

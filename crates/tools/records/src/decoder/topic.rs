@@ -1,0 +1,216 @@
+//! The calls in one record of a topic. Each is read by the rules for a row of a file, but a record also has a timestamp,
+//! and may hold several rows.
+
+use serde_json::value::RawValue;
+use tidewater_model::{Edge, Fields, Time};
+
+use super::{Decoder, Encoding, json_values, without_line_end};
+use crate::mapping::{FIELDS, TIME, Value};
+use crate::survey::Signs;
+use crate::{Flaw, PLAUSIBLE_TIME_MIN, TimeFormat, Zone, csv};
+
+/// The most rows that one record may hold.
+pub const RECORD_ROWS_MAX: usize = 1 << 20;
+const UNREAD_TIME: &str = "read, though it looks like the call's time (name that with --time, or give --kafka-time)";
+/// A number is taken for a time if it is within so many seconds before the record's timestamp, or a day after it.
+const DELAY_MAX: i128 = 366 * DAY as i128;
+const DAY: Time = 86_400;
+const NAME_CHARACTERS_MAX: usize = 64;
+
+/// The timestamp that came with a record. It dates a call that has no time of its own.
+#[derive(Clone, Copy, Debug)]
+pub struct Timestamp {
+    /// Since 1970, if the producer kept to Kafka's rules.
+    pub milliseconds: Option<i64>,
+    /// Whether it is taken even if the record seems to have a time under another name.
+    pub is_trusted: bool,
+}
+
+impl Timestamp {
+    /// Some producers count seconds, or less than milliseconds. No count is a time after 1980 in two of those units.
+    fn time(self) -> Option<Time> {
+        let count = self.milliseconds?;
+        let times = [1_000, 1, 1_000_000, 1_000_000_000].map(|per_second| Time::try_from(count / per_second).ok());
+        times.into_iter().flatten().find(|&time| time >= PLAUSIBLE_TIME_MIN).or(times[0].filter(|_| self.is_trusted))
+    }
+}
+
+/// One good row of a record.
+#[derive(Clone, Copy, Debug)]
+pub struct TopicCall {
+    /// Its number among the record's rows, unless the record is one plain row.
+    pub row: Option<u32>,
+    /// The call.
+    pub edge: Edge,
+    /// Its fields, if the mapping names any and it has any.
+    pub fields: Option<Fields>,
+    pub(crate) signs: Signs,
+}
+
+/// What a record holds.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    /// In order.
+    pub calls: Vec<TopicCall>,
+    /// What is wrong with its first bad row.
+    pub flaw: Option<Flaw>,
+}
+
+impl From<Flaw> for Contents {
+    fn from(flaw: Flaw) -> Self {
+        Self { calls: Vec::new(), flaw: Some(flaw) }
+    }
+}
+
+impl Flaw {
+    /// Whether a record lacks the field for its time, and has another that looks like one.
+    pub(crate) fn is_unread_time(&self) -> bool {
+        matches!(self, Self::Invalid { expected, .. } if *expected == UNREAD_TIME)
+    }
+}
+
+impl Decoder {
+    /// Reads a record of a topic. How it divides into rows depends on its bytes alone, since their numbers go into ids.
+    pub fn contents(&self, record: &[u8], timestamp: Timestamp) -> Contents {
+        let record = match self.unframed(record) {
+            Ok(record) => record,
+            Err(flaw) => return flaw.into(),
+        };
+        let flaw = match self.row_of_topic(record, timestamp) {
+            Ok(call) => return Contents { calls: vec![call], flaw: None },
+            Err(flaw @ (Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })) => flaw,
+            Err(flaw) => return flaw.into(),
+        };
+        let rows = self.rows_of(record);
+        if rows.is_empty() || rows == [record.trim_ascii()] {
+            return flaw.into();
+        }
+        if rows.len() > RECORD_ROWS_MAX {
+            return Flaw::Unreadable("a record of at most 1,048,576 rows").into();
+        }
+        let mut contents = Contents::default();
+        for (number, row) in (0..).zip(rows) {
+            match self.row_of_topic(row, timestamp) {
+                Ok(call) => contents.calls.push(TopicCall { row: Some(number), ..call }),
+                Err(flaw) => _ = contents.flaw.get_or_insert(flaw),
+            }
+        }
+        contents
+    }
+
+    /// Reads a record of one row. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
+    pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
+        let timestamp = Timestamp { milliseconds: own_time.map(|time| i64::from(time) * 1000), is_trusted: true };
+        self.row_of_topic(self.unframed(record)?, timestamp).map(|call| call.edge)
+    }
+
+    /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.
+    fn unframed<'a>(&self, record: &'a [u8]) -> Result<&'a [u8], Flaw> {
+        match (record, &self.encoding) {
+            ([0, _, _, _, _, json @ ..], Encoding::Json) if matches!(json.trim_ascii(), [b'{' | b'[', ..]) => Ok(json),
+            ([0, _, _, _, _, _, ..], _) => {
+                Err(Flaw::Unreadable("text: it has a schema registry's frame, and Avro and Protobuf are not read"))
+            }
+            _ => Ok(record.strip_prefix("\u{feff}".as_bytes()).unwrap_or(record)),
+        }
+    }
+
+    /// The elements of a JSON array, or objects that follow each other, or else the lines. It stops one past the limit.
+    fn rows_of<'a>(&self, record: &'a [u8]) -> Vec<&'a [u8]> {
+        if let Encoding::Json = self.encoding {
+            let values = serde_json::from_slice::<Vec<&RawValue>>(record).or_else(|_| {
+                serde_json::Deserializer::from_slice(record).into_iter().take(RECORD_ROWS_MAX + 1).collect()
+            });
+            if let Ok(values) = values {
+                return values.into_iter().map(|value| value.get().as_bytes()).collect();
+            }
+        }
+        let lines = record.split(|&byte| byte == b'\n').map(without_line_end);
+        lines.filter(|line| !line.trim_ascii().is_empty()).take(RECORD_ROWS_MAX + 1).collect()
+    }
+
+    fn row_of_topic(&self, row: &[u8], timestamp: Timestamp) -> Result<TopicCall, Flaw> {
+        let (mapping, is_csv) = (&self.mapping, matches!(self.encoding, Encoding::Csv { .. }));
+        let read = |values: [Value<'_>; FIELDS], has_time_field: bool| {
+            // In a file, an empty time is a bad row too.
+            let own_time = timestamp.time().filter(|_| timestamp.is_trusted || !has_time_field);
+            let call = mapping.call_with_signs(values, own_time, mapping.if_ambiguous, is_csv)?;
+            // What a file is refused for will be a present time one day, but then records are not sent before it.
+            let is_ahead =
+                timestamp.time().is_some_and(|sent| call.edge.time > sent.saturating_add(DAY).max(PLAUSIBLE_TIME_MIN));
+            mapping.check_time(values, is_ahead)?;
+            if !has_time_field && !timestamp.is_trusted {
+                self.ensure_no_other_time(row, call.edge.time)?;
+            }
+            Ok(TopicCall { row: None, edge: call.edge, fields: call.fields, signs: call.signs })
+        };
+        if is_csv {
+            return self.with_values(row, |values| read(values, self.indexes[TIME].is_some()));
+        }
+        let texts = self.json_texts(row)?;
+        let mut call = read(json_values(&texts), texts[TIME].is_some())?;
+        call.signs.lacks = self.members_lacking(&texts);
+        Ok(call)
+    }
+
+    /// A timestamp says when a record was sent, which may be hours after the call.
+    fn ensure_no_other_time(&self, row: &[u8], sent: Time) -> Result<(), Flaw> {
+        let names = self.mapping.names();
+        let mut found = None;
+        let mut look = |name: &str, text: &[u8]| {
+            let is_read = || names.iter().flatten().any(|it| it.eq_ignore_ascii_case(name));
+            if found.is_none() && !is_read() && looks_like_a_time(name, text.trim_ascii(), sent) {
+                found = Some(name.escape_debug().take(NAME_CHARACTERS_MAX).collect());
+            }
+        };
+        match &self.encoding {
+            Encoding::Json => visit_members(row, "", &mut look),
+            Encoding::Csv { columns, .. } if columns.len() > self.indexes.iter().flatten().count() => {
+                let line = without_line_end(row);
+                let separator = csv::separator_for(line, columns.len()).unwrap_or(b',');
+                csv::split(line, separator, |index, text| {
+                    columns.get(index).into_iter().for_each(|it| look(it, text))
+                })?;
+            }
+            Encoding::Csv { .. } => {}
+        }
+        found.map_or(Ok(()), |field| Err(Flaw::Invalid { field, expected: UNREAD_TIME }))
+    }
+}
+
+/// Visits each member that is no object, with its path and its text. Deep ones are passed over.
+fn visit_members(object: &[u8], path: &str, visit: &mut impl FnMut(&str, &[u8])) {
+    let members = serde_json::from_slice::<std::collections::BTreeMap<String, &RawValue>>(object);
+    for (name, value) in members.unwrap_or_default() {
+        let name = if path.is_empty() { name } else { format!("{path}.{name}") };
+        match value.get().as_bytes() {
+            inner @ [b'{', ..] if name.matches('.').count() < 3 => visit_members(inner, &name, visit),
+            [b'{' | b'[', ..] => {}
+            [b'"', text @ .., b'"'] | text => visit(&name, text),
+        }
+    }
+}
+
+/// By its value, or by its name if the value has the digits for a date.
+fn looks_like_a_time(name: &str, text: &[u8], sent: Time) -> bool {
+    if !(6..=30).contains(&text.iter().filter(|byte| byte.is_ascii_digit()).count()) {
+        return false;
+    }
+    let name = name.to_lowercase();
+    let last_word = name.rsplit(['.', '_', '-']).next().unwrap_or_default();
+    if ["time", "date", "stamp", "epoch"].iter().any(|word| name.contains(word))
+        || ["ts", "at", "when", "start", "started", "begin", "began"].contains(&last_word)
+    {
+        return true;
+    }
+    let whole = text.split(|&byte| byte == b'.').next().and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
+    match whole.filter(|_| text.iter().filter(|byte| !byte.is_ascii_digit()).count() <= 1) {
+        Some::<i128>(count) => [1, 1_000, 1_000_000, 1_000_000_000]
+            .iter()
+            .any(|per_second| (-i128::from(DAY)..DELAY_MAX).contains(&(i128::from(sent) - count / per_second))),
+        None => {
+            let in_utc = TimeFormat { zone: Zone::at_offset("+00:00").ok(), ..TimeFormat::default() };
+            text.contains(&b':') && in_utc.parse(text).is_ok()
+        }
+    }
+}

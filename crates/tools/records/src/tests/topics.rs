@@ -1,0 +1,147 @@
+//! The records of a topic, and the verdict on them.
+
+use serde_json::{Value, json};
+
+use super::*;
+use crate::{Contents, DurationUnit, FieldMapping, Timestamp, TopicSurvey, Verdict};
+
+const SENT: u32 = 1_778_746_520;
+const STAMP: Timestamp = Timestamp { milliseconds: Some(SENT as i64 * 1000), is_trusted: false };
+
+fn call(mut members: Value) -> String {
+    (members["src"], members["dst"]) = (1.into(), 2.into());
+    members.to_string()
+}
+
+fn time_of(contents: Contents) -> Result<u32, String> {
+    contents.flaw.map_or_else(|| Ok(contents.calls[0].edge.time), |flaw| Err(flaw.to_string()))
+}
+
+#[test]
+fn a_timestamp_in_any_unit_dates_a_call_and_one_of_1970_does_not() {
+    let time = |milliseconds| {
+        time_of(json(Mapping::default()).contents(call(json!({})).as_bytes(), Timestamp { milliseconds, ..STAMP }))
+    };
+    for per_second in [1, 1_000, 1_000_000, 1_000_000_000] {
+        assert_eq!(time(Some(i64::from(SENT) * per_second)), Ok(SENT));
+    }
+    for unusable in [None, Some(0), Some(-5), Some(20_587)] {
+        assert_eq!(time(unusable), Err("it has no `time`".into()));
+    }
+}
+
+#[test]
+fn a_timestamp_never_stands_in_unasked_for_a_time_that_a_record_has() {
+    let (objects, began) = (json(Mapping::default()), u64::from(SENT) - 7_200);
+    let lines = Decoder::new(Mapping::default(), Encoding::csv(["src", "dst", "other"])).unwrap();
+    for (decoder, record, field) in [
+        (&objects, call(json!({"t": began})), "t"),
+        (&objects, call(json!({"t": began * 1000})), "t"),
+        (&objects, call(json!({"t": began as f64 + 0.5})), "t"),
+        (&objects, call(json!({"cdr": {"opened": "2026-05-14T06:15:20Z"}})), "cdr.opened"),
+        (&objects, call(json!({"opened": "2026-05-14 06:15:20"})), "opened"),
+        (&objects, call(json!({"startTime": "14/05/26 06:15"})), "startTime"),
+        (&objects, call(json!({"created_at": 20_260_514_061_520_u64})), "created_at"),
+        (&objects, call(json!({"time": null})), "time"),
+        (&lines, format!("1;2;{began}"), "other"),
+    ] {
+        assert_eq!(decoder.contents(record.as_bytes(), STAMP).flaw.unwrap().field(), Some(field), "{record}");
+        assert_eq!(time_of(decoder.contents(record.as_bytes(), Timestamp { is_trusted: true, ..STAMP })), Ok(SENT));
+    }
+    let others =
+        json!({"ring_time": 12, "imsi": 234_150_999_999_999_u64, "via": "10.20.30.40:5060", "b": 2_125_550_100});
+    assert_eq!(time_of(objects.contents(call(others).as_bytes(), STAMP)), Ok(SENT));
+}
+
+#[test]
+fn a_number_that_a_file_is_refused_for_is_no_time_in_a_record() {
+    for count in [20_587_u64, 46_156, 20_260_514, 2_026_051_408, 2_605_140_815, 3_987_735_320, 1_778_746_520_000] {
+        let record = call(json!({"time": count}));
+        assert!(time_of(json(Mapping::default()).contents(record.as_bytes(), STAMP)).is_err(), "{count}");
+    }
+}
+
+#[test]
+fn the_rows_of_a_record_keep_their_numbers_and_a_bad_one_spoils_no_other() {
+    let (objects, lines) = (json(Mapping::default()), Decoder::new(Mapping::default(), Encoding::csv(["src", "dst"])));
+    let (lines, good) = (lines.unwrap(), call(json!({})));
+    for (decoder, record, rows, is_flawed) in [
+        (&objects, good.replace(',', ",\n"), &[None][..], false),
+        (&objects, format!("{good}\r\n\r\n{good}\n"), &[Some(0), Some(1)], false),
+        (&objects, format!("{good}{}", good.replace(',', ",\n")), &[Some(0), Some(1)], false),
+        (&objects, format!("[{good}]"), &[Some(0)], false),
+        (&objects, format!("[{good}, {{}}, {good}]"), &[Some(0), Some(2)], true),
+        (&objects, format!("{good}\n{{\"src\n{good}"), &[Some(0), Some(2)], true),
+        (&objects, "[]".into(), &[], true),
+        (&objects, "junk\n".into(), &[], true),
+        (&lines, "1,2\n".into(), &[None], false),
+        (&lines, "1,2\r\n1;2\n".into(), &[Some(0), Some(1)], false),
+        (&lines, "1,x\n1,2".into(), &[Some(1)], true),
+    ] {
+        let Contents { calls, flaw } = decoder.contents(record.as_bytes(), STAMP);
+        assert_eq!((&Vec::from_iter(calls.iter().map(|it| it.row))[..], flaw.is_some()), (rows, is_flawed), "{record}");
+    }
+}
+
+fn survey_of(mapping: &Mapping, records: &[String]) -> TopicSurvey {
+    let decoder = json(mapping.clone());
+    let mut survey = TopicSurvey::new(&decoder);
+    records.iter().for_each(|record| survey.add(&decoder.contents(record.as_bytes(), STAMP)));
+    survey
+}
+
+fn lasting(durations: impl IntoIterator<Item = f64>) -> Vec<String> {
+    durations.into_iter().map(|length| call(json!({"time": SENT, "length": length, "imei": "a"}))).collect()
+}
+
+fn with_duration(name: &str, duration_unit: Option<DurationUnit>) -> Mapping {
+    let fields = FieldMapping { duration: Some(name.into()), duration_unit, ..FieldMapping::default() };
+    Mapping { fields, ..Mapping::default() }
+}
+
+#[test]
+fn enough_records_are_sound_just_if_a_file_of_them_is_taken() {
+    let mast = FieldMapping { imei: Some("imei".into()), cell: Some("mast".into()), ..FieldMapping::default() };
+    let mut refusals = 0;
+    for mapping in [
+        with_duration("length", None),
+        with_duration("lenght", None),
+        with_duration("length", "seconds".parse().ok()),
+        Mapping { fields: mast, ..Mapping::default() },
+    ] {
+        for unit in [1.0, 1e3, 1e6, 1.0 / 65_536.0] {
+            let records = lasting((0..200).map(|seconds| f64::from(seconds) * unit));
+            let mut file = CallFile::open(file_of(records.join("\n").as_bytes()).path(), &mapping, &Layout::default());
+            let refusal = std::iter::from_fn(|| file.as_mut().unwrap().next_row().transpose()).find_map(Result::err);
+            refusals += u32::from(refusal.is_some());
+            match (survey_of(&mapping, &records).verdict(), refusal.map(|error| error.to_string())) {
+                (Verdict::Sound, None) => {}
+                (Verdict::Wrong(why) | Verdict::Lacking { why, are_many: true }, Some(error)) => assert_eq!(why, error),
+                other => panic!("{other:?} for {unit} by {mapping:?}"),
+            }
+        }
+    }
+    assert_eq!(refusals, 11);
+}
+
+#[test]
+fn a_long_past_does_not_outweigh_a_change_of_unit() {
+    let records = lasting([60.0; 50_000].into_iter().chain([95_409.0; 250]));
+    assert!(matches!(survey_of(&with_duration("length", None), &records).verdict(), Verdict::Wrong(_)));
+}
+
+#[test]
+fn other_records_settle_the_doubt_about_a_few_and_never_clear_those_that_are_wrong() {
+    let mapping = with_duration("length", None);
+    let [seconds, milliseconds] = [60.0, 95_409.0].map(|length| survey_of(&mapping, &lasting([length; 200])));
+    let consulting = |records: &[String], other| {
+        let mut survey = survey_of(&mapping, records);
+        let first = survey.verdict();
+        survey.consult(other);
+        (first, survey.verdict())
+    };
+    assert!(matches!(consulting(&[call(json!({}))], &seconds), (Verdict::Lacking { .. }, Verdict::Sound)));
+    assert!(matches!(consulting(&lasting([86_400.0]), &seconds), (Verdict::Unlikely(_), Verdict::Sound)));
+    assert!(matches!(consulting(&lasting([45_409.0]), &milliseconds), (Verdict::Odd(_), Verdict::Wrong(_))));
+    assert!(matches!(consulting(&lasting([95_409.0; 3]), &seconds), (Verdict::Wrong(_), Verdict::Wrong(_))));
+}
