@@ -8,6 +8,7 @@ import time
 import warnings
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import duckdb
@@ -53,7 +54,9 @@ def history() -> list[Insert]:
 def loaded(start: Callable[..., Cluster]) -> Cluster:
     cluster = start("--window", "7d", "--programs", "degrees,activity,recent")
     client = cluster.client()
-    client.write(history())
+    with pytest.warns(tidewater.LateWarning, match="no rule"):
+        written = client.write(history())
+    assert written.too_late_for_rules == sum(NOW - (it.time or 0) - (it.duration or 0) >= HOUR for it in history())
     client.status()
     return cluster
 
@@ -150,3 +153,24 @@ def test_every_interface_tells_a_cap_from_a_total_and_gives_counts_that_can_be_s
         assert set(frame.select_dtypes("uint64")) == set(frame) & {"id", "src", "dst"}
     degrees = frames[0].set_index("id")
     assert (degrees.out_degree - degrees.in_degree)[1_000] == -1
+
+
+def test_files_tell_of_late_calls_and_caps_and_a_handset_is_found_in_any_form(
+    start: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster, imei = start("--window", "7d", "--programs", "recent"), 352_099_001_761_481
+    client, fields = cluster.client(), ["--duration", "duration", "--cell", "cell"]
+    assert client.write([call(QUIET, CALLEE, 0, imei=imei, cell=imei // 10)]).too_late_for_rules == 0
+    for hours, options in [(3, []), (4, ["--bulk"])]:
+        rows = [f"{ROAMER},{CALLEE},{NOW - hours * HOUR - n},{60 if n else 4 * HOUR},{1 + n}\n" for n in range(10)]
+        (file := tmp_path / f"{hours}.csv").write_text("src,dst,time,duration,cell\n" + "".join(rows))
+        command = [BINARY, "import", str(file), *fields, *options, "--url", cluster.urls[0]]
+        assert "9 calls so far had ended" in subprocess.run(command, check=True, capture_output=True, text=True).stderr
+
+    out = tmp_path / "activity.csv"
+    subprocess.check_call([BINARY, "run", "--edges", file, *fields, "--window=7d", "--programs=activity", "--out", out])
+    assert dict(pd.read_csv(out).set_index("id").complete) == {ROAMER: 0, CALLEE: 1}
+
+    for condition, kinds in [(f"= {imei // 10}", ["cell", "imei"]), (f"IN (1, {imei // 10}07)", ["imei"])]:
+        found = client.query(f"SELECT kind FROM links WHERE subscriber = {QUIET} AND value {condition}")
+        assert [kind for (kind,) in found.rows] == kinds

@@ -152,6 +152,8 @@ class Written(Struct, frozen=True):
     """Always 0, since no call waits any more. One that is dated after the window's end is refused."""
     imported: int = 0
     """How many of its new calls were dated within the span of an imported file, and so skipped or counted as asked."""
+    too_late_for_rules: int = 0
+    """How many of its calls count in the window, but ended too long ago for any rule on `recent` to see them."""
 
 
 class Source(Struct, frozen=True):

@@ -57,6 +57,7 @@ class _Acknowledgement(msgspec.Struct):
     late: int = 0
     repeats: int = 0
     imported: int = 0
+    too_late_for_rules: int = 0
 
 
 class _Number(msgspec.Struct):
@@ -132,7 +133,9 @@ class Client:
             rows = [{"source": source, "seq": seq, **_as_row(row)} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
-        return self._write(batch, "application/json", len(listed), source, first_seq, {"reason": reason, "imported": imported})
+        return self._write(
+            batch, "application/json", len(listed), source, first_seq, {"reason": reason, "imported": imported}
+        )
 
     def write_calls(
         self,
@@ -320,7 +323,7 @@ class Client:
     ) -> Written:
         if (source is None) != (first_seq is None):
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
-        repeats, in_spans = 0, 0
+        repeats, in_spans, too_late = 0, 0, 0
         position, late, saved, sent = self._floor.cutoff, 0, 0, 0
         try:
             while size := min(BATCH_UPDATES_MAX, count - saved):
@@ -332,6 +335,7 @@ class Client:
                 answer = self._acknowledged("/v1/updates", body, media_type, query)
                 position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
                 in_spans += answer.imported
+                too_late += answer.too_late_for_rules
                 # Ids that the cluster has given out are repeated only by this client's own retries.
                 repeats += 0 if source is None else answer.repeats
         except TidewaterError as error:
@@ -350,7 +354,12 @@ class Client:
         if late:
             words = f"{late} of {count} updates had no effect, since they are calls that have already left the window"
             warnings.warn(words, LateWarning, stacklevel=3)
-        return Written(position, repeats, late, imported=in_spans)
+        elif too_late:
+            words = (
+                f"{too_late} of {count} calls ended over an hour before stream time, so no rule on `recent` sees them"
+            )
+            warnings.warn(words, LateWarning, stacklevel=3)
+        return Written(position, repeats, late, imported=in_spans, too_late_for_rules=too_late)
 
     def _reserve(self, count: int) -> tuple[str, int]:
         response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))

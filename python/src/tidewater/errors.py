@@ -88,4 +88,4 @@ class IncompleteWarning(UserWarning):
 
 
 class LateWarning(UserWarning):
-    """Some calls had no effect, because they had already left the window."""
+    """Some calls had no effect, because they had already left the window, or came too late for any rule on `recent`."""

@@ -136,7 +136,9 @@ def _ensure_zones(frame: pd.DataFrame) -> None:
     levels = map(frame.index.get_level_values, range(frame.index.nlevels))
     for values in (it for it in [*columns, *levels] if str(it.name).strip().lower() == "time"):
         found = values.dtype.categories if isinstance(values.dtype, pd.CategoricalDtype) else values
-        if found.dtype == object and any(isinstance(it, datetime) and it is not pd.NaT and not it.tzinfo for it in found):
+        if found.dtype == object and any(
+            isinstance(it, datetime) and it is not pd.NaT and not it.tzinfo for it in found
+        ):
             raise ValueError(_NO_ZONE)
 
 

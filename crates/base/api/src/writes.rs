@@ -22,6 +22,10 @@ pub struct BatchAcknowledgement {
     /// `take_old_calls` and `trust_times` let such calls in. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub late: u64,
+    /// In a cluster that runs `recent`, how many of its calls with fields are known to have ended over an hour before
+    /// stream time. They count in the window, but no rule on that program will see them. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub too_late_for_rules: u64,
     /// How many of its updates have no effect, because their ids were used or closed before. That is as it should be for a
     /// retry. For a batch that is sent for the first time, it means that its writer has used those ids for other updates,
     /// and must send these under new ones. Left out if none.

@@ -12,7 +12,7 @@ use tidewater_command::call_fields::CallFields;
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::{Change, VertexId};
-use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
+use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec, Schema};
 use tidewater_records::with_source_as_id;
 use tidewater_reference::Graph;
 use tidewater_settings::Window;
@@ -65,7 +65,7 @@ pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result
 
     let mut columns = program.schema.shown_columns().to_vec();
     columns.truncate(scorers.schema(&program.schema.name).map_or(usize::MAX, |score| score.plain_columns));
-    let written = File::create(&out).and_then(|file| write(&columns, &results, BufWriter::new(file)));
+    let written = File::create(&out).and_then(|file| write(&program.schema, &columns, &results, BufWriter::new(file)));
     written.with_context(|| format!("cannot write {}", out.display()))?;
     eprintln!("Wrote {} subscribers to {}.", HumanCount(results.rows().len() as u64), out.display());
     if let unscored @ 1.. = results.unscored(&program.schema) {
@@ -75,10 +75,12 @@ pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result
 }
 
 /// As in a cluster's export.
-fn write(columns: &[Column], results: &Computed, mut file: impl Write) -> std::io::Result<()> {
+fn write(schema: &Schema, columns: &[Column], results: &Computed, mut file: impl Write) -> std::io::Result<()> {
     let vertices = results.rows().len() as f64;
     let (warning_name, warning) = if results.has_converged() { ("", "") } else { (",converged", ",0") };
-    writeln!(file, "id,{}{warning_name}", columns.iter().map(|column| &column.name).format(","))?;
+    let is_capped = !schema.caps().is_empty() && results.rows().any(|(_, values)| !schema.is_complete(values));
+    let complete_name = if is_capped { ",complete" } else { "" };
+    writeln!(file, "id,{}{warning_name}{complete_name}", columns.iter().map(|column| &column.name).format(","))?;
     let write_row = |mut text: Vec<u8>, (id, values): (VertexId, &[u64])| {
         write!(text, "{id}")?;
         for (column, &value) in columns.iter().zip(values) {
@@ -91,7 +93,11 @@ fn write(columns: &[Column], results: &Computed, mut file: impl Write) -> std::i
                 }
             }?;
         }
-        writeln!(text, "{warning}").map(|()| text)
+        write!(text, "{warning}")?;
+        if is_capped {
+            write!(text, ",{}", u8::from(schema.is_complete(values)))?;
+        }
+        writeln!(text).map(|()| text)
     };
     for rows in &results.rows().chunks(ROWS_AT_ONCE) {
         let parts: Vec<_> = Vec::from_iter(rows).into_par_iter().try_fold(Vec::new, write_row).collect();

@@ -15,12 +15,12 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Acknowledgement, Activities, Advance, Advanced, AlertPlace, BINARY, Closing, Community, Comparison,
-    ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted,
-    ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
-    Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds,
-    Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp,
-    Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    Acknowledgement, Activities, Advance, Advanced, AlertPlace, BINARY, BatchAcknowledgement, Closing, Community,
+    Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
+    IdsWanted, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, Interest, LogEnd, Marked,
+    MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
+    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
+    Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
 
@@ -121,8 +121,9 @@ impl Client {
     }
 
     pub(crate) async fn log_chunk_as(&self, chunk: &StoredChunk, import: PartOfImport) -> Result<Position, Error> {
-        let answer: Acknowledgement =
+        let answer: BatchAcknowledgement =
             self.session.post_json(&part_of("/v1/imports", import), chunk, CHUNK_LIMIT).await?;
+        self.session.note_too_late(answer.too_late_for_rules);
         Ok(answer.position)
     }
 

@@ -24,6 +24,7 @@ mod importer;
 mod log;
 mod pin;
 mod session;
+mod too_late;
 
 pub use alerts::Alerts;
 pub use client::Client;

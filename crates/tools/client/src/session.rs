@@ -16,6 +16,7 @@ use tidewater_api::{FEED_HEADER, Lookup, ORDERS_REVISION_HEADER, Stamped, Wanted
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 
 use crate::gateways::{Condition, Failure, Gateway, Gateways};
+use crate::too_late::TooLate;
 use crate::{Download, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -30,6 +31,7 @@ pub struct Session {
     patience: Duration,
     latest_seen: Arc<AtomicU64>,
     cutoff_seen: Arc<AtomicU64>,
+    too_late: Arc<TooLate>,
     is_feed: bool,
     orders_revision: Option<u64>,
 }
@@ -41,6 +43,7 @@ impl Session {
             patience: Duration::from_secs(60),
             latest_seen: Arc::default(),
             cutoff_seen: Arc::default(),
+            too_late: Arc::default(),
             is_feed: false,
             orders_revision: None,
         }
@@ -62,6 +65,10 @@ impl Session {
     /// A session that has seen no superstep, and is held to this cluster, or to whichever answers first.
     pub fn for_cluster(&self, cluster: Option<ClusterId>) -> Self {
         Self { patience: self.patience, is_feed: self.is_feed, ..Self::new(self.gateways.for_cluster(cluster)) }
+    }
+
+    pub fn note_too_late(&self, calls: u64) {
+        self.too_late.note(calls);
     }
 
     pub fn gateways(&self) -> &[Arc<Gateway>] {

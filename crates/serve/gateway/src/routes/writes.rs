@@ -35,7 +35,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{CallDates, Dating, Kind, Logged, UnloggedChunks, Write, Writes};
+use crate::writes::{CallDates, Dating, Kind, Logged, RecentEnds, UnloggedChunks, Write, Writes};
 
 /// Write a batch of updates
 ///
@@ -70,6 +70,7 @@ pub async fn updates(
     let (token, is_feed) = (caller.name.clone(), caller.is_feed);
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, trust_times));
+    let runs_recent = RecentEnds::are_wanted(&cluster);
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
         let mut batch = parse(&bytes, clock, &mut subscribers)?;
@@ -81,11 +82,11 @@ pub async fn updates(
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         batch.note =
             marks.as_ref().map(|marks| now.map(|now| Box::new(marks.note(token.as_deref(), now)))).transpose()?;
-        let dates = dating.judge_batch(&batch);
+        let dates = (dating.judge_batch(&batch), RecentEnds::of_batch(runs_recent, &batch));
         let write = Write::of_updates(&Record::Batch(batch), intent, sketch_key);
         Ok::<_, Refusal>((write, marks, dates, subscribers.into_doubts()))
     };
-    let (mut write, marks, dates, doubts) =
+    let (mut write, marks, (dates, recent_ends), doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
@@ -107,9 +108,10 @@ pub async fn updates(
         marks.logged_at(position);
     }
     writes.note_late(dates.late);
+    let too_late_for_rules = writes.note_too_late(&recent_ends);
     Ok((
         anchored::header_of(record),
-        Json(BatchAcknowledgement { late: dates.late, ..acknowledgement(position, tally) }),
+        Json(BatchAcknowledgement { late: dates.late, too_late_for_rules, ..acknowledgement(position, tally) }),
     ))
 }
 
@@ -200,7 +202,7 @@ pub async fn log_chunk(
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
     let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, trust_times));
-    let (mut chunk, ends, call_records, dates) =
+    let (mut chunk, ends, call_records, recent_ends, dates) =
         offload(move || describe(chunk, &object, clock, sketch_key, dating)).await??;
     chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));
     let intent = intent_of_chunk(&caller, &chunk);
@@ -220,7 +222,8 @@ pub async fn log_chunk(
     };
     settling.await.map_err(Refusal::in_doubt)?;
     writes.note_late(dates.late);
-    Ok(Json(BatchAcknowledgement { late: dates.late, ..acknowledgement(record.position, tally) }))
+    let too_late_for_rules = writes.note_too_late(&recent_ends);
+    Ok(Json(BatchAcknowledgement { late: dates.late, too_late_for_rules, ..acknowledgement(record.position, tally) }))
 }
 
 fn intent_of_chunk(caller: &Caller, chunk: &BulkChunk) -> Intent {
@@ -261,14 +264,14 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
 }
 
 /// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, how many of them
-/// have fields, and how their dates lie to the window.
+/// have fields, when those stop being recent, and how their dates lie to the window.
 fn describe(
     chunk: BulkChunk,
     object: &[u8],
     clock: Clock,
     sketch_key: Option<u64>,
     dating: Dating,
-) -> Result<(BulkChunk, EndCounts, u64, CallDates), Refusal> {
+) -> Result<(BulkChunk, EndCounts, u64, RecentEnds, CallDates), Refusal> {
     let rows_max = if BulkChunk::has_fields(object) { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
     let Some(Inserts { edges, fields }) = chunk.unpack_up_to(rows_max, object).map_err(Refusal::malformed)? else {
         let detail = format!("a chunk holds at most {rows_max} inserts; split it");
@@ -286,5 +289,6 @@ fn describe(
     let (rows, sketch) = (edges.len() as u64, sketch.unwrap_or_default());
     let chunk = BulkChunk { rows, earliest, latest, sketch, ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
-    Ok((chunk, ends, fields.iter().count() as u64, dating.judge((1..).zip(edges.iter().copied()))))
+    let recent_ends = RecentEnds::of(true, edges.iter().enumerate().map(|(row, &edge)| (edge, fields.get(row))));
+    Ok((chunk, ends, fields.iter().count() as u64, recent_ends, dating.judge((1..).zip(edges.iter().copied()))))
 }

@@ -20,6 +20,7 @@ pub struct Metrics {
     requests: Family<Outcome, Histogram>,
     updates: Counter,
     late_inserts: Counter,
+    too_late_for_rules: Counter,
     appends: Histogram,
     freshness: Histogram,
     /// The cutoff that every serving replica has saved, and when it was last seen to advance or to lack nothing.
@@ -41,6 +42,9 @@ impl Metrics {
         registry.register("updates", "Updates acknowledged, retries included", updates.clone());
         let late_inserts = Counter::default();
         registry.register("late_inserts", "Those that had already left the window", late_inserts.clone());
+        let too_late_for_rules = Counter::default();
+        let help = "Calls that had ended over an hour before stream time, so that no rule on recent saw them";
+        registry.register("too_late_for_rules", help, too_late_for_rules.clone());
         let appends = Histogram::new(exponential_buckets(0.001, 2.0, 14));
         registry.register("append_seconds", "Time that the update log takes to make a write durable", appends.clone());
         let freshness = Histogram::new(exponential_buckets(0.001, SQRT_2, 33));
@@ -50,6 +54,7 @@ impl Metrics {
             requests,
             updates,
             late_inserts,
+            too_late_for_rules,
             appends,
             freshness,
             checkpoint: Mutex::new((0, Instant::now())),
@@ -84,6 +89,10 @@ impl Metrics {
 
     pub fn note_late(&self, inserts: u64) {
         self.late_inserts.inc_by(inserts);
+    }
+
+    pub fn note_too_late(&self, calls: u64) {
+        self.too_late_for_rules.inc_by(calls);
     }
 
     pub fn note_request(&self, route: String, status: u16, took: Duration) {

@@ -15,6 +15,7 @@ mod log_tail;
 mod logged_gaps;
 mod memory_admission;
 mod reserved;
+mod too_late;
 mod unlogged;
 mod unsent_credits;
 mod unsent_nodes;
@@ -50,6 +51,8 @@ pub use self::handovers::announce as announce_handover;
 use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
+use self::too_late::LatestCall;
+pub use self::too_late::RecentEnds;
 pub use self::unlogged::UnloggedChunks;
 use self::unsent_credits::UnsentCredits;
 pub use self::unsent_nodes::UnsentNodes;
@@ -196,6 +199,7 @@ pub struct Writes {
     declarations: Declarations,
     room: MemoryAdmission,
     unsent_credits: UnsentCredits,
+    latest_call: LatestCall,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
@@ -213,6 +217,7 @@ impl Writes {
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
+            latest_call: LatestCall::default(),
             grants: SourceGrants::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
@@ -419,6 +424,13 @@ impl Writes {
     /// Counts acknowledged calls that had left the window before they came.
     pub fn note_late(&self, inserts: u64) {
         self.metrics.note_late(inserts);
+    }
+
+    /// How many calls of a write that has been logged are too late for any rule on `recent`.
+    pub fn note_too_late(&self, write: &RecentEnds) -> u64 {
+        let calls = self.latest_call.count_too_late(&self.cluster, write);
+        self.metrics.note_too_late(calls);
+        calls
     }
 
     /// How long the oldest acknowledged update has waited for a superstep, and how many are waiting.

@@ -90,7 +90,8 @@ impl Client {
         let query = Query { imported: Some(imported).filter(|it| *it != Imported::Refuse), reason };
         let body = Record::Batch(batch.clone()).encode();
         let posting = self.session.post_counted(&path, &query, BINARY, body, ANSWER_LIMIT);
-        let (acknowledgement, attempts) = posting.await?;
+        let (acknowledgement, attempts): (BatchAcknowledgement, _) = posting.await?;
+        self.session.note_too_late(acknowledgement.too_late_for_rules);
         Ok(Written { acknowledgement, is_retried: attempts > 1 })
     }
 }
