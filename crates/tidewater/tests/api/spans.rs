@@ -68,7 +68,9 @@ async fn a_file_whose_span_meets_streamed_times_is_refused_even_after_a_restore(
         assert_imported(cluster, &["between"]);
         write_file(cluster, "same", &[(8, 2_500), (1, 2_000)]);
         write_file(cluster, "around", &[(8, 999), (8, 1_001)]);
-        for arguments in [&["same"][..], &["same", "--same-calls"], &["same", "--bulk"], &["around"]] {
+        for arguments in
+            [&["same"][..], &["same", "--same-calls"], &["same", "--anyway"], &["same", "--bulk"], &["around"]]
+        {
             assert_kept_out(cluster, arguments);
         }
         write_file(cluster, "between", &[(5, 1_001), (5, 1_999), (1, 2_000)]);
@@ -80,6 +82,26 @@ async fn a_file_whose_span_meets_streamed_times_is_refused_even_after_a_restore(
         assert_eq!(post_calls(cluster, "", 2, &[2_400]).await.status, 200, "that file holds no span");
         assert_eq!(total_weight(cluster).await, 7);
     }
+}
+
+#[tokio::test]
+async fn files_are_refused_together_and_hand_over_to_a_stream_at_the_time_that_the_refusal_names() {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "switch", &[call(2_000), call(2_001)]).await;
+    write_file(&cluster, "first", &[(3, 500), (4, 1_000)]);
+    // It leaves out a row of the first, and so is claimed only once that has been sent.
+    write_file(&cluster, "second", &[(1, 2_001), (4, 1_000), (1, 2_000), (5, 1_999)]);
+    let (code, said) = import(&cluster, &["first", "second", "--same-calls"]);
+    assert_eq!((code, total_weight(&cluster).await), (1, 2), "{said}");
+    let before = said.split("--before ").nth(1).and_then(|rest| rest.split(',').next()).unwrap();
+    for _ in 0..2 {
+        let said = assert_imported(&cluster, &["first", "second", "--same-calls", "--before", before]);
+        assert!(said.contains("2 rows were left out, because they are not dated before"), "{said}");
+        assert_eq!(total_weight(&cluster).await, 5);
+    }
+    assert_eq!(post_calls(&cluster, "", 2, &[2_000]).await.status, 200);
+    post_calls(&cluster, "", 3, &[1_999]).await.assert_refused(409, "second");
+    assert!(import(&cluster, &["first", "--before", "1700000000"]).1.contains("no row is dated before"));
 }
 
 #[tokio::test]

@@ -57,6 +57,14 @@ pub struct Horizon {
     pub expired: Option<Time>,
 }
 
+/// What rows are claimed on.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub horizon: Horizon,
+    /// Whether their files take no span.
+    pub not_streamed: bool,
+}
+
 /// The rows of one claim: a run of one file, or those of several small files.
 #[derive(Default)]
 struct Group {
@@ -75,9 +83,9 @@ pub async fn claim_all(
     known: &mut KnownFiles,
     targets: &[Target],
     shared: Vec<SharedRows>,
-    (horizon, not_streamed): (Horizon, bool),
+    Terms { horizon, not_streamed }: Terms,
     counts: &mut Counts,
-    outbox: &mut Outbox<'_>,
+    outbox: &mut Outbox,
 ) -> Result<()> {
     let (sender, mut groups) = mpsc::channel(1);
     let mut grouper = Grouper { client: client.clone(), horizon, group: Group::default(), rows: 0, sender };
@@ -93,7 +101,7 @@ pub async fn claim_all(
         }
         let Outcome { has_effect, is_overtaken } = note(client, known, group.files, targets, not_streamed).await?;
         if has_effect {
-            outbox.send(group.blocks, known.position).await?;
+            outbox.send(group.blocks).await?;
             *counts += group.counts;
         }
         if is_overtaken {

@@ -33,7 +33,6 @@ mod send;
 mod session;
 mod sorter;
 mod step;
-mod streamed;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -90,7 +89,10 @@ pub struct Arguments {
     /// The options of other files are then not compared either. An edited file is refused all the same.
     #[arg(long)]
     anyway: bool,
-    /// No feed or other writer has sent these calls, though it has sent others of the same times
+    /// No feed or other writer sends these calls, though it may send others of the same times
+    ///
+    /// Otherwise each file holds the span from its first call to its last. It is refused if a stream has had a call in
+    /// that span, and later writes into it must say whether they are to count.
     #[arg(long)]
     not_streamed: bool,
     /// Take only the rows that are dated before this time, such as 2026-03-01T00:00:00Z, from which on a feed sends the calls
@@ -172,6 +174,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         block_in_place(|| earlier::recognise(&client, &mut files, &known, equal_rows, reindex))?;
         rules.bounds.iter().try_for_each(|&bounds| dates::ensure_not_all_old(&files, &known, bounds))?;
+        let is_all_cut_off = files.iter().all(|file| file.summary().rows == 0)
+            && files.iter().any(|file| file.summary().rows_cut_off > 0);
+        ensure!(!is_all_cut_off, "no row is dated before the time of --before");
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
     };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
-use tidewater_model::SampledLine;
+use tidewater_model::{SampledLine, Time, date};
 
 use super::compare::{Holder, Tallies};
 use super::edits::would_count_again;
@@ -110,6 +110,32 @@ pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], tallies: &Ta
         "{place}: {shares}, and would be lost. The ids may have been rounded, or be counted anew by each switch or each \
          day. Give --id a field that no two calls share, or import without it. If those records correct earlier ones, \
          which cannot be taken back, set them aside with --rejects FILE"
+    )
+}
+
+/// Each claim takes its file's span, or is refused. This looks at all spans first, so that a refusal does not come after
+/// the rows of other files.
+pub fn ensure_unstreamed(
+    known: &KnownFiles,
+    targets: &[Target],
+    streamed: &[[Time; 2]],
+    expired: Option<Time>,
+) -> Result<()> {
+    let first_kept = expired.map_or(0, |expired| expired.saturating_add(1));
+    // A version that is known has had its span since its first claim.
+    let is_new = |target: &&Target| known.entries.get(&target.source).is_none_or(|it| it.file.rows() != target.rows());
+    let met = targets.iter().filter(is_new).filter_map(|target| {
+        let index = target.entry.file.index.filter(|index| index.latest >= first_kept)?;
+        let span = streamed.get(streamed.partition_point(|span| span[1] < index.earliest.max(first_kept)))?;
+        (span[0] <= index.latest).then_some((*span, target))
+    });
+    let Some((span, target)) = met.min_by_key(|(span, _)| *span) else { return Ok(()) };
+    let [first, last] = span.map(date);
+    bail!(
+        "{}: a feed or another writer has sent calls dated from {first} to {last}, among this file's times. A call that \
+         both have would count twice. Import only the earlier rows, with --before {first}, or give --not-streamed if no \
+         stream has any of the file's calls",
+        target.file.path().display()
     )
 }
 

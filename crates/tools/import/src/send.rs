@@ -16,7 +16,6 @@ use super::claims::Counts;
 use super::index::SentRows;
 use super::known::Target;
 use super::progress_bar;
-use super::streamed::Lookout;
 
 const UPLOADS_AT_ONCE: usize = 6;
 const STOPPED: &str = "the import has stopped";
@@ -50,22 +49,15 @@ impl Block {
 }
 
 /// Takes the rows that are to be sent.
-pub struct Outbox<'a> {
-    client: &'a Client,
-    targets: &'a [Target],
-    /// `None` if the user has said that nobody else has sent these calls.
-    lookout: Option<Lookout>,
+pub struct Outbox {
     blocks: mpsc::Sender<Vec<Block>>,
     rows_given: u64,
     rows_durable: watch::Receiver<u64>,
 }
 
-impl Outbox<'_> {
-    /// The rows' claims are logged by this position.
-    pub async fn send(&mut self, blocks: Vec<Block>, claimed_at: Position) -> Result<()> {
-        if let Some(lookout) = self.lookout {
-            lookout.before_sending(self.client, claimed_at, self.targets, &blocks).await?;
-        }
+impl Outbox {
+    /// The rows must have been claimed.
+    pub async fn send(&mut self, blocks: Vec<Block>) -> Result<()> {
         self.rows_given += blocks.iter().map(|block| block.calls.edges.len() as u64).sum::<u64>();
         self.blocks.send(blocks).await.ok().context(STOPPED)
     }
@@ -83,8 +75,7 @@ pub async fn send(
     targets: &[Target],
     rows: u64,
     bulk: bool,
-    lookout: Option<Lookout>,
-    fill: impl AsyncFnOnce(Outbox<'_>) -> Result<()>,
+    fill: impl AsyncFnOnce(Outbox) -> Result<()>,
 ) -> Result<Position> {
     let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
@@ -104,7 +95,7 @@ pub async fn send(
             send_batches(&importer, blocks, note_durable).await
         }
     };
-    let outbox = Outbox { client, targets, lookout, blocks: sender, rows_given: 0, rows_durable };
+    let outbox = Outbox { blocks: sender, rows_given: 0, rows_durable };
     // Rows that are claimed are sent even if the rest cannot be, so that no other importer has to wait for them.
     let (sent, filled) = tokio::join!(sending, fill(outbox));
     // The rows are durable or not whatever becomes of this. Without it, the cluster waits for a timeout.
@@ -118,10 +109,9 @@ pub async fn send(
 pub async fn resend(
     client: &Client,
     target: &Target,
-    claimed_at: Position,
     expired: Option<Time>,
     counts: &mut Counts,
-    outbox: &mut Outbox<'_>,
+    outbox: &mut Outbox,
 ) -> Result<()> {
     let (client, Target { file, source, entry }) = (client.clone(), target.clone());
     let (unsent, (sent_as, first_seq)) = (target.unsent_rows(), target.first_unsent_id());
@@ -150,7 +140,7 @@ pub async fn resend(
         deliver(&mut block, &mut sent)
     });
     while let Some((block, sent)) = blocks.recv().await {
-        outbox.send(vec![block], claimed_at).await?;
+        outbox.send(vec![block]).await?;
         counts.sent += sent;
     }
     reading.await?

@@ -16,7 +16,7 @@ use tidewater_client::{Client, Error, Wanted};
 use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Provenance, Source, Time, Window};
 use tokio::task::block_in_place;
 
-use super::claims::{self, Counts, Horizon};
+use super::claims::{self, Counts, Horizon, Terms};
 use super::compare::{Comparison, Holder, compare};
 use super::file::CheckedFile;
 use super::index::{self, Unusable};
@@ -25,7 +25,6 @@ use super::reading::Reading;
 use super::search::Probes;
 use super::send::Outbox;
 use super::step::{Step, Tried};
-use super::streamed::{Lookout, MaybeStreamed};
 use super::{PATIENCE, edits, misread, refusals, rejects, released, send, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
@@ -60,12 +59,6 @@ pub struct Options {
     pub bulk: bool,
     /// Whether the index of each known file is to be made again.
     pub reindex: bool,
-}
-
-impl Options {
-    fn heeds_streams(&self) -> bool {
-        self.equal_rows != EqualRows::CountAgain && !self.not_streamed
-    }
 }
 
 /// What an import has done.
@@ -194,31 +187,23 @@ impl Session {
             }
         }
         let rows = targets.iter().map(Target::unsent_rows).map(|rows| rows.end - rows.start).sum();
-        let lookout = self.options.heeds_streams().then_some(Lookout { cleared_at: 0, expired });
-        let Self { client, report: Report { counts, .. }, known, .. } = self;
-        let resend = async |mut outbox: Outbox<'_>| {
+        let Self { client, report: Report { counts, .. }, .. } = self;
+        let resend = async |mut outbox: Outbox| {
             for target in targets {
-                send::resend(client, target, known.position, expired, counts, &mut outbox).await?;
+                send::resend(client, target, expired, counts, &mut outbox).await?;
             }
             Ok(())
         };
-        let sent = send::send(client, targets, rows, self.options.bulk, lookout, resend).await;
-        self.position = self.give_up_if_streamed(sent, targets).await?;
+        self.position = send::send(client, targets, rows, self.options.bulk, resend).await?;
         Ok(())
     }
 
     async fn reindex(&mut self, target: &Target) -> Result<()> {
         let file = claims::reindex(&self.client, &self.known, target, self.read_horizon().await?).await?;
         let files = BTreeMap::from([(target.source.clone(), file)]);
-        let is_done = match claims::note(
-            &self.client,
-            &mut self.known,
-            files,
-            std::slice::from_ref(target),
-            !self.options.heeds_streams(),
-        )
-        .await
-        {
+        // An index that is made again brings no row, and so takes no span.
+        let noting = claims::note(&self.client, &mut self.known, files, std::slice::from_ref(target), true);
+        let is_done = match noting.await {
             Ok(outcome) => outcome.has_effect,
             // Another token's file is known all the same, and its index is for that token to make.
             Err(error) if is_forbidden(&error) && !self.options.reindex => true,
@@ -249,35 +234,26 @@ impl Session {
     /// way of.
     async fn import(&mut self, targets: &[Target]) -> Result<()> {
         let Some(comparison) = self.compare(targets).await? else { return Ok(()) };
+        if !self.options.not_streamed {
+            let spans = self.client.import_spans(self.known.position).await?;
+            refusals::ensure_unstreamed(&self.known, targets, &spans.streamed, self.horizon.expired)?;
+        }
         let targets = &self.note_leanings(targets, &comparison);
         let shared = comparison.shared;
         let Self { client, known, report: Report { counts, .. }, horizon, .. } = self;
-        let mut lookout = None;
-        if self.options.heeds_streams() {
-            lookout = Some(Lookout::before_claims(client, known.position, targets, &shared, horizon.expired).await?);
-        }
         let rows = targets.iter().map(|target| target.rows() - target.entry.claimed()).sum();
-        let not_streamed = !self.options.heeds_streams();
-        let claim = async |mut outbox: Outbox<'_>| {
-            claims::claim_all(client, known, targets, shared, (*horizon, not_streamed), counts, &mut outbox).await?;
+        let terms = Terms { horizon: *horizon, not_streamed: self.options.not_streamed };
+        let claim = async |mut outbox: Outbox| {
+            claims::claim_all(client, known, targets, shared, terms, counts, &mut outbox).await?;
             // Only the list shows that no claim was revoked. Once the import has ended, the leader may compute for
             // minutes before it answers.
             outbox.drain().await?;
             *known = KnownFiles::read(client, 0).await?;
             Ok(())
         };
-        let sent = send::send(client, targets, rows, self.options.bulk, lookout, claim).await;
-        self.position = self.position.max(self.give_up_if_streamed(sent, targets).await?);
+        self.position = self.position.max(send::send(client, targets, rows, self.options.bulk, claim).await?);
         self.is_known_current = self.known.position >= self.position;
         Ok(())
-    }
-
-    /// Passes on how the sending of the targets' rows has ended.
-    async fn give_up_if_streamed(&self, sent: Result<Position>, targets: &[Target]) -> Result<Position> {
-        if sent.as_ref().is_err_and(anyhow::Error::is::<MaybeStreamed>) {
-            turns::give_up(&self.client, targets).await?;
-        }
-        sent
     }
 
     /// Finds the rows to leave out, and refuses what the user has not agreed to. Returns `None` if something has been done

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use tidewater_client::{Client, Error};
 use tidewater_model::{Position, RowClaim, Source};
 
-use super::known::{Entry, KnownFiles, Target};
+use super::known::{Entry, KnownFiles};
 
 /// An importer that claims and sends nothing for this long has lost its turn.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
@@ -60,15 +60,4 @@ pub async fn settle(client: &Client, source: &Source, entry: &Entry, patience: D
         ),
         position => Ok(position?),
     }
-}
-
-/// Gives up the targets' rows that are claimed and will not be sent, so that no feed or importer waits for them.
-pub async fn give_up(client: &Client, targets: &[Target]) -> Result<()> {
-    let known = KnownFiles::read(client, 0).await?;
-    for (source, entry) in targets.iter().filter_map(|target| known.entries.get_key_value(&target.source)) {
-        if entry.is_revocable() && entry.applied < entry.claimed() {
-            client.close(source.clone(), RowClaim::revoked_below(entry.seq_offset())).await?;
-        }
-    }
-    Ok(())
 }
