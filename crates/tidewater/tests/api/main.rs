@@ -25,6 +25,7 @@ mod gate;
 mod halts;
 mod hubs;
 mod identity;
+mod import_dates;
 mod imports;
 mod indexes;
 mod inquiries;

@@ -5,8 +5,7 @@
 
 use anyhow::{Result, bail};
 use indicatif::HumanCount;
-use tidewater_client::{Client, Error, Status};
-use tidewater_model::{Bounds, OutOfBounds, Time, Window};
+use tidewater_model::{Bounds, OutOfBounds, Time};
 use tidewater_records::TimeFormat;
 
 use super::file::{CheckedFile, EarlyRows, Rules};
@@ -17,18 +16,6 @@ use super::search::Probes;
 pub fn parse_time(text: &str) -> Result<Time, &'static str> {
     let expected = "give a time with its offset, such as 2026-03-01T00:00:00Z, or Unix seconds";
     TimeFormat::default().parse(text.as_bytes()).map_err(|_| expected)
-}
-
-/// The dates that the cluster takes, and whether its clocks are in doubt. It then takes only calls up to stream time, which
-/// is enough to go on with a file of before a long stop.
-pub async fn read_bounds(client: &Client, status: &Status) -> Result<(Option<Bounds>, bool)> {
-    match client.bounds().await {
-        Err(Error::ClocksInDoubt) => {
-            let at_stream_time = |length| Bounds::at(Window::new(length), status.stream_time);
-            Ok((status.window_s.map(|length| Bounds { has_calls: true, ..at_stream_time(length) }), true))
-        }
-        bounds => Ok((bounds?, false)),
-    }
 }
 
 /// The file without the rows that an earlier import of it rejected for their dates. Those may have been corrected and

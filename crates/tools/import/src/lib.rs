@@ -42,7 +42,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use tidewater_client::{Error, Status, Wanted};
+use tidewater_client::{Status, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::inputs::{files_in, skipped_lines_note, time_warning};
 use tidewater_model::{Bounds, Import, OutOfBounds, Time, date};
@@ -156,8 +156,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         !reads_fields || status.window_s.is_some(),
         "this cluster has no --window, so it cannot keep the fields of calls. Nothing was imported"
     );
-    let (bounds, are_clocks_in_doubt) = dates::read_bounds(&client, &status).await?;
-    rules.bounds = bounds;
+    rules.bounds = client.bounds().await?;
     let client = client.with_patience(PATIENCE);
 
     let equal_rows = EqualRows::of(same_calls, anyway);
@@ -165,7 +164,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let known = KnownFiles::read(&client, 0).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
         if let Some(early) = describe_early(&files, rules.bounds) {
-            ensure!(!are_clocks_in_doubt, Error::ClocksInDoubt);
             ensure!(keeps_rejects, "{early}\nOtherwise mend the dates, or set bad rows aside with --rejects FILE");
         }
         if equal_rows != EqualRows::LeaveOut {
