@@ -391,8 +391,10 @@ async fn an_import_that_is_held_back_for_room_does_not_keep_the_leader_waiting()
     fs::write(cluster.dir().join("calls"), format!("{HEADER}{}", "1,2,1,0,a\n".repeat(ROWS as usize))).unwrap();
     // An import that is not placed is charged as if every row were a new edge, so these fit neither as one chunk nor all
     // at once.
-    assert_eq!(import(&cluster, &["calls", "--bulk"]).0, 0);
-    assert_eq!(edges(&cluster).await, [[1, 2, ROWS, 0]]);
+    // Only a full run waits for an import. Batches begin one only if the leader falls behind, but this chunk always does.
+    fs::write(cluster.dir().join("first"), format!("{HEADER}{}", "3,4,1,1,a\n".repeat(60_000))).unwrap();
+    assert_eq!(import(&cluster, &["first", "calls", "--bulk"]).0, 0);
+    assert_eq!(edges(&cluster).await, [[1, 2, ROWS, 0], [3, 4, 60_000, 0]]);
     let rows = rows_before_an_end(&cluster).await;
     assert!((1..ROWS).contains(&rows), "{rows}");
 }
