@@ -65,11 +65,6 @@ impl Entry {
         self.file.claim.as_ref().map_or(0, |claim| claim.seq_offset)
     }
 
-    /// Whether closing its ids would give up just the rows that are claimed and not applied.
-    pub fn is_revocable(&self) -> bool {
-        self.file.claim.is_some() && !self.has_gaps
-    }
-
     pub fn has_ids(&self) -> bool {
         self.file.claim.as_ref().is_some_and(|claim| claim.has_ids)
     }
