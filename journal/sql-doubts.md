@@ -31,6 +31,13 @@ The price is a second scan for queries of `calls`, `links` and capped columns, a
 - An export gains `complete` only if some row needs it. The CSV of `activity` has it on request, since scripts read that file by position, and nearly every real one has a caller with eight cells.
 - A rule still judges a capped caller by what is kept. Taking the upper bound would have made every sender of bulk texts match every rule on seconds.
 
+## Late calls and new rules
+
+A call that comes three hours late is never recent. Only workers know exactly which calls those are, and only after the acknowledgement. So a gateway counts those that ended an hour before the newest time that it knows: the last superstep's, or its own latest write's.
+That can miss a call that another gateway's write has made late within the same superstep. The Rust client logs the warning, so imports and feeds need no code for it.
+
+A rule's feed already sent every match after a gap, and now does so when it first starts. A threshold's feed does not: its readers expect each record to be a crossing, with a previous score.
+
 ## What is left
 
 Intervals are wider than the truth, so `time - time = 0` is refused. An answer is marked if any row that passes its filter is in doubt, even one that its `LIMIT` drops.
