@@ -37,7 +37,7 @@ A correction and two switches that saw nearly the same calls can be the same byt
 - A rolling export under one name is a documented use. It lacks only rows from before its own first.
 - The black-box recorder reuses one name, and its random calls meet by chance. It would have been refused for ever, and so would any job like it.
 
-An index has no entry for a row that was left out, so a correction among those shows only as a new row in an old place. Under `--anyway` only files with the same path or several of the same sampled lines are compared, since large imports rely on that option to sort nothing.
+An index has no entry for a row that was left out, so a correction among those shows only as a new row in an old place, in a file that has fewer of the known rows than it had. Without that count, a second late row in a sorted export passed for an edit. Under `--anyway` only files with the same path or several of the same sampled lines are compared, since large imports rely on that option to sort nothing.
 
 The hash of weights and fields is a sum, so that it can be compared for a copy in another order.
 
@@ -56,6 +56,12 @@ A file is known by its good rows, so what is good must not depend on when it is 
 - An old row stays a good row, and is sent as a call from a number to itself. As a bad row it would have made a new file of every long one, each day.
 - A file of only old rows is not claimed. Otherwise its second import would exit 0 as a repeat.
 - A row after the window's end must be bad, and time makes it good. If its correction was imported meanwhile, it would count twice. The hashes of up to 64 such lines are kept, and they are rejected again. Line numbers were the first plan, but would have rejected a row that was mended in place.
+
+## Spans
+
+The importer no longer holds rows against the graph's edges. A file's first claim takes its span. All spans of a command are looked at before any claim, or a later file would be refused after the rows of an earlier one.
+
+`--anyway` used to switch that check off too. It no longer does, since it is now the advice for a second zone, and following that advice must not double a feed's calls.
 
 ## What is left
 

@@ -80,6 +80,14 @@ async fn a_correction_is_found_beside_its_original_and_among_the_rows_that_were_
     write(&cluster, "tuesday", &tuesday);
     assert_refused(&cluster, &["tuesday", "--same-calls"], "is an edit of tuesday");
     assert_eq!(total_weight(&cluster).await, 200);
+
+    // Late rows that come between the others replace none.
+    let mut growing = monday;
+    for place in [10, 20, 30] {
+        growing.insert(place, [7, 7 + place as u64, 1, 50]);
+        write(&cluster, "monday", &growing);
+        assert!(assert_imported(&cluster, &["monday", "--same-calls"]).contains("Imported 1 rows"));
+    }
 }
 
 #[tokio::test]

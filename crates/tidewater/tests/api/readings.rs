@@ -64,6 +64,7 @@ async fn a_second_zone_is_asked_about_once_and_its_files_are_still_told_from_tho
     assert_refused(&cluster, &lagos("south", "--same-calls"), "give --anyway this once");
     assert_imported(&cluster, &lagos("south", "--anyway"));
     assert_imported(&cluster, &lagos("south-2", "--finished"));
+    assert_refused(&cluster, &lagos("north", "--anyway"), "the very lines");
     assert_refused(&cluster, &lagos("north-2", "--same-calls"), "also in north");
 
     // A row that is equal shows that the two readings fit.

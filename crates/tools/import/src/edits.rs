@@ -157,11 +157,14 @@ impl Pair<'_> {
 
     fn judge(&self, mut other: OtherRows, name: &str) -> Result<()> {
         let Self { target, other: entry, .. } = *self;
-        let (mut own_rows, mut first_brought) = (0, None);
+        let (mut own_rows, mut brought, mut first_brought) = (0, 0, None);
         target.file.read_batches(|batch| {
             batch.iter().filter(|row| Some(row.call.time) > self.expired).try_for_each(|row| {
                 own_rows += 1;
-                first_brought = first_brought.or(self.shared.omission(row.number).is_none().then_some(row.number));
+                if self.shared.omission(row.number).is_none() {
+                    brought += 1;
+                    first_brought.get_or_insert(row.number);
+                }
                 other.sorter.add(Occurrence { detail: row.contents(), ..of_call(row.key(), OWN, row.number) })
             })
         })?;
@@ -173,8 +176,9 @@ impl Pair<'_> {
         let counts_again = self.equal_rows == EqualRows::CountAgain;
 
         let is_edit = if shared == other.count {
-            // An index has no entry for a row that was left out, so only the place shows that this has replaced one.
-            let replaces_a_row = is_in_place && first_brought.is_some_and(|row| row < entry.applied);
+            // An index has no entry for a row that was left out, so only the count and the place show that one is gone.
+            let lacks_a_row = target.rows() - brought < entry.applied;
+            let replaces_a_row = lacks_a_row && is_in_place && first_brought.is_some_and(|row| row < entry.applied);
             self.has_same_path() && replaces_a_row && !counts_again && target.entry.has_ids() == entry.has_ids()
         } else if self.has_same_path() {
             let has_rolled_on = shared == other.count - other.earlier && own.latest > theirs.latest && !is_in_place;

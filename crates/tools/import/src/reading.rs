@@ -131,6 +131,11 @@ impl Reading {
         [ZONES.iter().any(|&name| self.0.contains_key(name)), self.0.contains_key(REGION)]
     }
 
+    /// Whether both take the caller and the callee from the same columns.
+    pub fn has_same_ends(&self, other: &Self) -> bool {
+        ["src", "dst", "csv"].iter().all(|&name| self.0.get(name) == other.0.get(name))
+    }
+
     /// The fields of calls that it names and `other` does not.
     pub fn fields_beyond(&self, other: &Self) -> Self {
         self.only(|name| FieldMapping::OPTIONS.contains(&name) && !other.0.contains_key(name))

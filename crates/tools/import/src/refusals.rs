@@ -10,7 +10,9 @@ use tidewater_model::{SampledLine, Time, date};
 use super::compare::{Holder, Tallies};
 use super::edits::would_count_again;
 use super::known::{Entry, KnownFiles, Target};
+use super::reading::Reading;
 use super::released;
+use super::row::GoodRow;
 use super::search::Findings;
 
 /// How many other files a message names.
@@ -57,7 +59,7 @@ pub fn ensure_read_alike(known: &KnownFiles, targets: &[Target]) -> Result<()> {
 }
 
 /// For `--anyway`: refuses a file that begins as a known one does and has all of its sampled lines, but is no version of it.
-/// That is the same file with other good rows, as when a bad one was corrected or another column is read.
+/// That is the same file with other good rows, as when a bad one was corrected, or with other times, as in another zone.
 pub fn ensure_no_copy(known: &KnownFiles, targets: &[Target]) -> Result<()> {
     for (target, (source, other)) in targets.iter().cartesian_product(&known.entries) {
         let Findings { rows, bad_rows, .. } = target.file.findings();
@@ -73,8 +75,11 @@ pub fn ensure_no_copy(known: &KnownFiles, targets: &[Target]) -> Result<()> {
         if !begins_alike || *source == target.source || target.entry.claimed() > 0 || other.claimed() == 0 {
             continue;
         }
+        // One line may record two calls, such as the legs of a forwarded one, but not between the same two columns.
+        let has_same_ends = Reading::of(&other.file).is_some_and(|then| then.has_same_ends(&target.file.reading()));
+        let is_same_record = |row: &GoodRow, line| has_same_ends || row.is_read_like(line);
         let has = |text, line: Option<&SampledLine>| {
-            rows.get(&text).map_or(bad_rows.contains(&text), |row| line.is_none_or(|&line| row.is_read_like(line)))
+            rows.get(&text).map_or(bad_rows.contains(&text), |row| line.is_none_or(|&line| is_same_record(row, line)))
         };
         let has_all = other.file.claim.iter().flat_map(|claim| &claim.lines).all(|line| has(line.text, Some(line)))
             && released::sampled_hashes(&other.file).all(|text| has(text, None));
