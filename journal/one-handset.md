@@ -15,7 +15,8 @@ Some nodes of a network give a handset's IMEI, some leave out its check digit or
 Stored values are numbers, so the rule cannot see a leading zero. Type codes begin with 01 or with 30 and above, so a number that begins with 1 has lost one.
 
 The spare digit was the hard part. It is common in call records, but 350000000000010 and 350000000000014 are two handsets in any data that counts up, such as this project's own tests, and an upgrade must not change their results. The first plan was therefore to leave all 15-digit numbers alone, which would have left the commonest mismatch unmended.
-The rule now makes an exception for type codes that are plainly made up. Its price is that a real handset with such a code, or a trial that uses one, keeps its spare digit as a second form.
+The rule now makes an exception for numbers that look made up. At first that meant only a type code such as 35000000, and a trial that counted up from 352099000000000 then had 360 strangers share handsets. So it covers any count from a round number.
+No rule on one number can be exact here. A real handset that looks made up keeps its spare digit as a second form, which is about one in a thousand if digits were random. A trial that counts up from some other number has one handset in ten joined with a neighbour.
 
 ## Stored handsets
 

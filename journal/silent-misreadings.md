@@ -30,10 +30,11 @@ A folder's name gives a column to every file below it, by the whole path, so tha
 
 ## What else was found
 
-Samples were written again in 145 ways that spreadsheets and people use. None was misread silently. Reading the code for the same kinds found these, which are mended:
+Samples were written again in 145 ways that spreadsheets and people use. None was misread silently. Reading the code and trying more files of the same kinds found these, which are mended:
 
 - A row in seconds, in a file of milliseconds, was dated 1970 unless it came first.
 - Parquet's older timestamps and the pattern `%s` ignored a zone too.
+- Under `%d%m%y`, a date that had lost its leading zero was read as another date.
 - An IMSI, a MAC address of digits or a date could become a subscriber.
 - A spreadsheet's durations, as fractions of a day, all counted as 0 s.
 - A partition whose column begins with an underscore was passed over.

@@ -80,7 +80,10 @@ fn handset(number: u64) -> u64 {
     let digits = if printed.starts_with('1') { format!("0{printed}") } else { printed };
     let padded = format!("{number:015}");
     let is_made_up = padded.len() == 15
-        && (&padded[3..8] == "00000" || padded[..7] == padded[1..8] || padded.starts_with("12345678"));
+        && (&padded[6..9] == "000"
+            || &padded[3..8] == "00000"
+            || padded[..7] == padded[1..8]
+            || padded.starts_with("12345678"));
     match digits.len() {
         14 => {}
         15 if digits.ends_with('0') && !is_made_up => {}
@@ -139,7 +142,7 @@ mod tests {
     #[test]
     fn the_engine_knows_a_handset_by_the_same_number() {
         let round = (0..20).flat_map(|power| {
-            [1, 2, 35, 11_111_111, 12_345_678, 99_999_999].map(|it| 10_u64.pow(power).saturating_mul(it))
+            [1, 2, 35, 352_099, 11_111_111, 12_345_678, 99_999_999].map(|it| 10_u64.pow(power).saturating_mul(it))
         });
         let near_round = round.flat_map(|number| number.saturating_sub(20)..number.saturating_add(20));
         for number in (0..50_000).map(|seed| mix(seed) >> (seed % 30)).chain(near_round) {

@@ -38,11 +38,12 @@ impl Fields {
     }
 }
 
-/// Whether fifteen digits begin with a type code such as 35000000, 11111111 or 12345678. Trial data and placeholders count up from
-/// those by one, so every digit tells two handsets apart.
+/// Whether fifteen digits begin like 352099000, 35000000, 11111111 or 12345678. Trial data and placeholders count up from
+/// such numbers by one, so every digit tells two handsets apart.
 fn is_made_up(number: u64) -> bool {
     let type_code = number / (10 * SERIAL_NUMBERS);
-    type_code.is_multiple_of(100_000) || type_code.is_multiple_of(11_111_111) || type_code == 12_345_678
+    let is_round = (number / 1_000_000).is_multiple_of(1_000) || type_code.is_multiple_of(100_000);
+    is_round || type_code.is_multiple_of(11_111_111) || type_code == 12_345_678
 }
 
 /// By Luhn's formula.
@@ -67,6 +68,9 @@ mod tests {
         for (seed, body) in (0..9_000).zip([1, 35, 44, 86, 99].into_iter().cycle()) {
             let identity = body * 1_000_000_000_000 + mix(seed) % 1_000_000_000_000;
             let imei = Fields::handset(identity);
+            if is_made_up(imei) || is_made_up(100 * identity) {
+                continue;
+            }
             assert_eq!(imei / 10, identity);
             for form in [imei, 10 * identity, 100 * identity + seed % 100] {
                 assert_eq!(Fields::handset(form), imei, "{form}");
@@ -84,9 +88,15 @@ mod tests {
 
     #[test]
     fn made_up_numbers_keep_all_their_digits() {
-        for first in
-            [0, 100_000_000_000_000, 111_111_111_111_111, 123_456_789_012_345, 350_000_000_000_000, u64::MAX - 200]
-        {
+        for first in [
+            0,
+            100_000_000_000_000,
+            111_111_111_111_111,
+            123_456_789_012_345,
+            350_000_001_000_000,
+            352_099_000_200_000,
+            u64::MAX - 200,
+        ] {
             (first..first + 200).for_each(|number| assert_eq!(Fields::handset(number), number));
         }
     }

@@ -19,7 +19,7 @@ pub enum Edition {
     #[default]
     Present,
     /// Only for knowing a file again. An IP address or an undecoded one may be a subscriber, a day among Unix times is a
-    /// second of 1970, a folder's name gives no weight, and neither a zone's abbreviation nor a duration like `00:05:36`
+    /// second of 1970, a folder's name gives no weight, a date's lost zero is not restored, and neither a zone's abbreviation nor a duration like `00:05:36`
     /// is read.
     Previous,
     /// The same, and its calls have no fields. Members of JSON must be spelt exactly and may be

@@ -278,6 +278,11 @@ impl Mapping {
 
     #[inline]
     fn time(&self, value: Value<'_>, own_time: Option<Time>) -> Result<Time, &'static str> {
+        if let Some(pattern) = self.time_format.pattern.as_ref().filter(|_| self.edition == Edition::Present)
+            && let Some(whole) = value.as_text().and_then(|text| pattern.with_lost_zero(text.trim_end_matches(".0")))
+        {
+            return self.time_format.parse(whole.as_bytes());
+        }
         match (value, own_time) {
             (Value::Text(text), _) => self.time_format.parse_by(self.edition, text),
             (Value::Integer(count), _) => self.time_format.count(count),

@@ -96,14 +96,23 @@ impl FromStr for Epoch {
 
 /// A way of writing times, in the notation of `strftime`, such as `%d/%m/%Y %H:%M:%S`.
 #[derive(Clone, Debug)]
-pub struct TimePattern(Vec<Item<'static>>);
+pub struct TimePattern {
+    items: Vec<Item<'static>>,
+    /// How many bytes it writes at most.
+    width: usize,
+}
 
 impl FromStr for TimePattern {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let items = StrftimeItems::new(text).parse_to_owned();
-        items.map(Self).map_err(|_| "a pattern is written as for strftime, such as \"%d/%m/%Y %H:%M:%S\"")
+        let items = items.map_err(|_| "a pattern is written as for strftime, such as \"%d/%m/%Y %H:%M:%S\"")?;
+        let mut sample = String::new();
+        let late = DateTime::from_timestamp_nanos(1_798_761_599_000_000_000);
+        // Some items can only be read, and no pattern of digits alone has those.
+        let width = late.format_with_items(items.iter()).write_to(&mut sample).map_or(0, |()| sample.len());
+        Ok(Self { items, width })
     }
 }
 
@@ -137,10 +146,16 @@ enum Clock {
 }
 
 impl TimePattern {
+    /// Digits with the zero in front that a column of numbers has dropped. Without it, 11126 would not be 1 November 2026
+    /// under `%d%m%y`, but 11 December 2006.
+    pub(crate) fn with_lost_zero(&self, digits: &str) -> Option<String> {
+        (digits.len() + 1 == self.width && whole_number(digits.as_bytes()).is_some()).then(|| format!("0{digits}"))
+    }
+
     fn read(&self, text: &str) -> Option<Clock> {
         let mut parsed = Parsed::new();
         // The library would pass over a zone's abbreviation.
-        let mut parts = self.0.split(|item| *item == Item::Fixed(Fixed::TimezoneName));
+        let mut parts = self.items.split(|item| *item == Item::Fixed(Fixed::TimezoneName));
         let rest = parse_and_remainder(&mut parsed, text, parts.next()?.iter()).ok()?;
         let abbreviation = match parts.next() {
             Some(items) => {

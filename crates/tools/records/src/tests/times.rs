@@ -113,7 +113,8 @@ fn a_day_never_passes_for_a_second_of_1970_wherever_it_stands() {
     let times = |texts: &[&str], edition| {
         let text = String::from_iter(texts.iter().map(|time| format!("1,2,{time}\n")));
         let mapping = Mapping { edition, ..Mapping::default() };
-        let mut file = CallFile::open(file_of(format!("src,dst,time\n{text}")).path(), &mapping, &Layout::default())?;
+        let saved = file_of(format!("src,dst,time\n{text}"));
+        let mut file = CallFile::open(saved.path(), &mapping, &Layout::default())?;
         let rows = std::iter::from_fn(|| file.next_row().transpose());
         rows.map(|row| Ok(row?.call.ok().map(|call| call.time))).collect::<Result<Vec<_>, Error>>()
     };
@@ -230,4 +231,12 @@ fn a_date_and_a_time_of_day_are_joined_once_both_are_named() {
     let unjoined = calls_in(csv("20260514,91500"), &Mapping::default(), &Layout::default());
     assert!(unjoined.unwrap_err().contains("--date"));
     assert!(read(in_london(), "09:15:20").unwrap_err().contains("--date"));
+}
+
+#[test]
+fn a_date_of_digits_gets_back_the_zero_that_a_spreadsheet_dropped() {
+    for (pattern, whole) in [("%d%m%y", "011126"), ("%m%d%y", "011226"), ("%d%m%Y%H%M%S", "01052026081500")] {
+        let read = |text: &str| read(TimeFormat { pattern: pattern.parse().ok(), ..in_london() }, text).unwrap();
+        assert_eq!([read(&whole[1..]), read(&format!("{}.0", &whole[1..]))], [read(whole); 2], "{pattern}");
+    }
 }
