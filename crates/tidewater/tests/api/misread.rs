@@ -23,9 +23,11 @@ async fn restored() -> (Cluster, TempDir) {
 async fn the_forms_of_a_handset_in_a_checkpoint_in_the_log_and_in_a_new_call_are_one() {
     let (cluster, _folder) = restored().await;
     let call =
-        json!({"source": "s", "seq": 0, "op": "insert", "src": 1, "dst": 9, "time": 1_700_000_100, "imei": IMEI / 10});
+        json!({"source": "s", "seq": 0, "op": "insert", "src": 1, "dst": 9, "time": 1_700_000_005, "imei": IMEI / 10});
     assert_eq!(
-        post(&cluster, "/v1/updates", "application/json", json!({"updates": [call]}).to_string()).await.status,
+        post(&cluster, "/v1/updates?imported=count", "application/json", json!({"updates": [call]}).to_string())
+            .await
+            .status,
         200
     );
 
