@@ -39,6 +39,8 @@ A correction and two switches that saw nearly the same calls can be the same byt
 
 An index has no entry for a row that was left out, so a correction among those shows only as a new row in an old place, in a file that has fewer of the known rows than it had. Without that count, a second late row in a sorted export passed for an edit. Under `--anyway` only files with the same path or several of the same sampled lines are compared, since large imports rely on that option to sort nothing.
 
+An export that is made again in another zone shares no row with the first. But it has as many rows, and both of its ends have moved by the same quarters of an hour, which is cheap to see and rare enough to check against the index.
+
 The hash of weights and fields is a sum, so that it can be compared for a copy in another order.
 
 ## Ids
@@ -65,4 +67,4 @@ The importer no longer holds rows against the graph's edges. A file's first clai
 
 ## What is left
 
-Files of earlier releases have no provenance. A file in which every row has changed looks new. So does a correction that was renamed and also gained or lost rows in its middle, which `--same-calls` then takes.
+Files of earlier releases have no provenance. A file in which every row has changed in some other way looks new. So does a correction that was renamed and also gained or lost rows in its middle, which `--same-calls` then takes.

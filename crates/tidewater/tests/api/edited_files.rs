@@ -56,6 +56,11 @@ async fn a_corrected_file_is_refused_whichever_row_and_column_changed_and_whatev
         write(&cluster, name, rows);
         assert_refused(&cluster, &[name, option], why);
     }
+    for shift in [-900, 3_600] {
+        let moved = |&[src, dst, weight, time]: &[u64; 4]| [src, dst, weight, time.saturating_add_signed(shift)];
+        write(&cluster, "calls", &original.iter().map(moved).collect());
+        assert_refused(&cluster, &["calls", "--same-calls"], &format!("each moved by {} minutes", shift / 60));
+    }
     forget_provenance(&cluster).await;
     write(&cluster, "calls", &others[3]);
     assert_refused(&cluster, &["calls", "--same-calls"], "is an edit");

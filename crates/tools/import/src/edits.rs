@@ -6,7 +6,7 @@
 use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
 use tidewater_client::Client;
-use tidewater_model::{IndexEntry, RowClaim, Time};
+use tidewater_model::{Edge, IndexEntry, RowClaim, Source, Time};
 use tokio::task::block_in_place;
 
 use super::compare::{Comparison, Holder, SharedRows, of_call};
@@ -18,6 +18,9 @@ use super::{earlier, released};
 
 /// Files of different names that share fewer rows may be alike by chance.
 const TELLING_ROWS_MIN: u64 = 4;
+/// Zones are whole quarters of an hour from UTC, and no more than 14 hours.
+const ZONE_GRAIN: i64 = 900;
+const ZONE_OFFSET_MAX: i64 = 14 * 3600;
 /// The numbers of the two files that are sorted together.
 const OTHER: u32 = 0;
 const OWN: u32 = 1;
@@ -34,6 +37,9 @@ pub async fn ensure_none(
     for (number, target) in new_files(targets) {
         for (source, other) in known.holders(expired).filter(|(source, _)| **source != target.source) {
             let pair = Pair { target, shared: &comparison.shared[number], other, equal_rows, expired };
+            if let Some(shift) = pair.possible_shift() {
+                pair.ensure_not_shifted(client, source, shift).await?;
+            }
             if !pair.is_suspect(comparison.rows_shared(number, Holder::Known(source.clone()))) {
                 continue;
             }
@@ -209,6 +215,43 @@ impl Pair<'_> {
             let differs = contents.zip(entry.file.contents(shared)).is_some_and(|(own, other)| own != other);
             ensure!(!differs, "{}", entry.other_contents(&target.file));
         }
+        Ok(())
+    }
+
+    /// By how many seconds the target is later, if it could be the other file exported again in another zone.
+    fn possible_shift(&self) -> Option<i64> {
+        let (own, other) = self.target.entry.file.index.zip(self.other.file.index)?;
+        let shift = i64::from(own.earliest) - i64::from(other.earliest);
+        let is_zone = shift != 0 && shift % ZONE_GRAIN == 0 && shift.abs() <= ZONE_OFFSET_MAX;
+        let has_same_outline =
+            self.target.rows() == self.other.file.rows() && i64::from(own.latest) - i64::from(other.latest) == shift;
+        let is_related = self.has_same_path() || own.meets(other);
+        (is_zone && has_same_outline && is_related && self.equal_rows != EqualRows::CountAgain).then_some(shift)
+    }
+
+    /// No row of such a copy is equal to the one that it corrects. Only machines repeat their calls so exactly, so the user
+    /// may overrule this.
+    async fn ensure_not_shifted(&self, client: &Client, source: &Source, shift: i64) -> Result<()> {
+        let mut other = OtherRows::default();
+        for_each_call(client, source, self.other, self.expired, |_| true, |key, row| other.add(self, key, row)).await?;
+        let mut likeness = Likeness { rows: 0, is_in_place: true, contents: None };
+        block_in_place(|| {
+            self.target.file.read_batches(|batch| {
+                batch.iter().try_for_each(|row| {
+                    let call = Edge { time: (i64::from(row.call.time) - shift) as Time, ..row.call };
+                    other.sorter.add(of_call(IndexEntry::key_of(call), OWN, row.number))
+                })
+            })?;
+            other.sorter.for_each_group(|equal| likeness.add(equal))
+        })?;
+        ensure!(
+            likeness.rows < other.count.max(TELLING_ROWS_MIN),
+            "{}: it has the calls of {}, each moved by {} minutes. Calls cannot be taken back, so corrected times would \
+             count beside the old ones. Give --anyway if all of these are different calls",
+            self.target.file.path().display(),
+            self.other.describe(),
+            shift / 60
+        );
         Ok(())
     }
 
