@@ -180,7 +180,7 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
 #[tokio::test]
 async fn indexes_are_deleted_once_their_calls_have_left_the_window() {
     let cluster = start(&[&OPTIONS[..], &["--window", "1000s"]].concat()).await;
-    for first in (1..=4).map(|file| file * 10_000) {
+    for first in (1..=4).map(|file| file * 100_000) {
         write_calls(&cluster, "calls", first..first + 100);
         assert_imported(&cluster, &["calls"]);
     }
@@ -188,7 +188,7 @@ async fn indexes_are_deleted_once_their_calls_have_left_the_window() {
     await_position(&cluster, cluster.client().log_end().await.unwrap().position).await;
     assert_eq!(cluster.client().index_names().await.unwrap().len(), 1);
     eventually("only one index is left in the store", async || objects(&cluster).len() == 1).await;
-    write_calls(&cluster, "again", 40_050..40_051);
+    write_calls(&cluster, "again", 400_050..400_051);
     assert_refused(&cluster, &["again"], "1 row is also in calls");
 }
 
