@@ -139,10 +139,6 @@ impl WorkerService {
                 });
                 reply.with(host.runtime.within(WATCH_HOLD, seen).await)
             }
-            ToWorker::CountRepeats { position, intent, reply } => {
-                let repeats = leader_requests.consult(position, |sources| sources.repeats_in(&intent));
-                reply.with(host.runtime.within(WATCH_HOLD, repeats).await)
-            }
             ToWorker::Overlap { position, reply } => {
                 reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(position, Sources::overlap)).await)
             }

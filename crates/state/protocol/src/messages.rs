@@ -264,9 +264,7 @@ requests! {
         Reach { member: Member, limit: Duration } -> bool;
         /// Whether the leader has seen each of these updates' ids, and as of which position. `None` after a while.
         HasSeen { ids: Vec<(tidewater_model::Source, u64)> } -> Option<(Position, Vec<bool>)>;
-        /// What the leader knows of a write's ids, as of this position or a later one. `None` after a while.
-        CountRepeats { position: Position, intent: Intent } -> Option<(Position, crate::sources::Repeats)>;
-        /// Likewise where files and other writers could have the same calls.
+        /// Where files and other writers could have the same calls, as of this position or a later one.
         Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
         /// All that the leader knows of the sources, and as of which position. `None` after a while.
         CopySources -> Option<(Position, crate::sources::SourcesCopy)>;

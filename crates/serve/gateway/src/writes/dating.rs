@@ -103,7 +103,7 @@ impl CallDates {
         }
         let end = cluster.update_log().await?.end_hint().await?;
         let (_, repeats) = cluster.outcomes().await?.look(end, |sources| sources.repeats_in(intent)).await?;
-        if repeats.count == intent.id_count() { Ok(()) } else { Err(refused.refusal(dates)) }
+        if repeats == intent.id_count() { Ok(()) } else { Err(refused.refusal(dates)) }
     }
 
     /// To be called last before the write is logged, since a cluster's first calls keep its window from going back.

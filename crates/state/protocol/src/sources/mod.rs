@@ -45,7 +45,7 @@ pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
 pub use self::supply::Supply;
 use self::times::Times;
-pub use self::verdict::{Intent, Repeats, Verdict};
+pub use self::verdict::{Intent, Verdict};
 
 /// A reservation looks at no more of its token's reserved sources than this, since a writer can make any number of them.
 const PREDECESSORS_MAX: usize = 256;
@@ -476,11 +476,9 @@ impl Sources {
     }
 
     /// How many of a write's ids would not be new.
-    pub fn repeats_in(&self, intent: &Intent) -> Repeats {
+    pub fn repeats_in(&self, intent: &Intent) -> u64 {
         let runs = intent.runs().iter().flat_map(|(source, runs)| runs.iter().map(move |run| (source, run)));
-        Repeats {
-            count: runs.map(|(source, run)| count_ids(&self.repeats_among(source, run))).fold(0, u64::saturating_add),
-        }
+        runs.map(|(source, run)| count_ids(&self.repeats_among(source, run))).fold(0, u64::saturating_add)
     }
 
     /// The totals that the status shows, measured against these budgets.

@@ -31,13 +31,6 @@ pub(super) struct Closing {
     pub is_from_zero: bool,
 }
 
-/// What the leader knows of the ids of an [`Intent`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Repeats {
-    /// How many have been used or closed.
-    pub count: u64,
-}
-
 /// What the leader says to an [`Intent`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -131,11 +124,6 @@ impl Intent {
     /// How many different ids it has.
     pub fn id_count(&self) -> u64 {
         count_ids(self.runs.values().flatten())
-    }
-
-    /// Each source, with its lowest id if it has any.
-    pub fn lowest_ids(&self) -> impl Iterator<Item = (&Source, Option<u64>)> {
-        self.runs.iter().map(|(source, runs)| (source, runs.first().map(|run| *run.start())))
     }
 
     /// Holds it to the least budgets, because the leader is short of memory for ids.
