@@ -11,7 +11,7 @@ from conftest import Cluster
 from tidewater import Client, Insert
 from tidewater.tables import _checked_calls, to_arrow, to_pandas
 
-CALL = {"src": [1], "dst": [2], "Weight": [7], "time": pd.to_datetime([60], unit="s"), "cell": [5]}
+CALL = {"src": [1], "dst": [2], "Weight": [7], "time": pd.to_datetime([60], unit="s", utc=True), "cell": [5]}
 
 
 @pytest.mark.parametrize("index", [["time"], ["Weight"], ["src", "dst"], ["cell"], list(CALL)])
@@ -33,7 +33,7 @@ def test_a_field_is_the_same_whatever_its_type_or_is_refused() -> None:
     assert _checked_calls(pd.DataFrame({**CALL, "cell": [Decimal("5.00")]}), ["cell"]) == _checked_calls(
         frame, ["cell"]
     )
-    for column in (frame["time"], frame["time"].dt.to_period("min")):
+    for column in (frame["time"], frame["time"].dt.tz_localize(None).dt.to_period("min")):
         with pytest.raises(ValueError, match="`cell` has the type"):
             _checked_calls(frame.assign(cell=column), ["cell"])
 

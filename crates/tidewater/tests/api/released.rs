@@ -54,6 +54,13 @@ impl Release {
             let reply = post(cluster, "/v1/updates", "text/csv", fs::read(self.path(name)).unwrap()).await;
             assert_eq!(reply.status, 200, "{}", reply.text());
         }
+        let (client, source) = (cluster.client(), Source::new("after-the-upgrade").unwrap());
+        let held = client.import_spans(0).await.unwrap().files;
+        assert_eq!(held.len(), 2, "its files hold their spans");
+        for time in held.iter().flat_map(|file| [file.first, file.last]) {
+            let batch = Batch::numbered(source.clone(), time.into(), [insert(1, 2, 1, time)]);
+            assert!(client.write(&batch).await.unwrap_err().meets_a_file());
+        }
         assert_tables(cluster, &moment).await;
         run(cluster, &["verify"]).unwrap();
     }
