@@ -1,5 +1,7 @@
 # A chunk from no file cast doubt on all earlier times
 
+**Superseded** by [spans and exact answers](../spans-and-exact-answers.md).
+
 An independent tester (a model) found it, reading the check of streamed calls.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An update with a closed id is acknowledged and dropped
 
+**Superseded** by [spans and exact answers](../spans-and-exact-answers.md).
+
 ## How it showed
 
 The documents admit it. It also meets an update that an operator's `skip` lost, if its id has been closed by the time that it is sent again.

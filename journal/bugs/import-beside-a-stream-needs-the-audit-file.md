@@ -1,6 +1,8 @@
 # An import beside a stream waits for a failed audit file
 
-An independent tester (a model) found it, reading the check of streamed calls. **It is open.**
+**Superseded** by [spans and exact answers](../spans-and-exact-answers.md).
+
+An independent tester (a model) found it, reading the check of streamed calls.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # An import beside a stream stopped at its own edges
 
+**Superseded** by [spans and exact answers](../spans-and-exact-answers.md).
+
 An independent tester (a model) found it by trying to break [the rule for feeds and claims](feed-and-import-miss-each-other.md). A file of 4,000,000 rows shared times, but no number, with a stream that went on. It stopped after 2,097,152 rows, and was refused when run again.
 
 ## Cause

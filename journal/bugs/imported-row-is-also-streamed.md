@@ -1,5 +1,7 @@
 # A row that was imported and also fed or sent counted twice
 
+**Superseded** by [spans and exact answers](../spans-and-exact-answers.md).
+
 The developers admitted it in the manual.
 
 ## How it showed

@@ -46,9 +46,8 @@ pub use status::{
 };
 pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
 pub use writes::{
-    Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans,
-    ImportedFiles, ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan, StoredChunk,
-    disturbs_a_line,
+    Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles,
+    ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

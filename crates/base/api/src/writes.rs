@@ -127,34 +127,6 @@ pub struct FileSpan {
     pub last: u32,
 }
 
-/// Where the calls of files and those of other writers could be the same.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ImportOverlap {
-    /// The last position of the log that this reflects.
-    pub position: u64,
-    /// The position at which the files in `/v1/sources` last changed.
-    pub files_changed_at: u64,
-    /// Every call that came from no file is dated within one of these spans. Each has its first and last second, in order.
-    pub streamed: Vec<[u32; 2]>,
-    /// Any such call that was logged after this position is dated within one of the `recent` spans.
-    pub recent_after: u64,
-    /// In the order of their times.
-    pub recent: Vec<RecentSpan>,
-    /// No feed's batch after this position has been left without effect because the files had changed.
-    pub outdated_at: u64,
-}
-
-/// Times at which calls from no file have lately been dated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct RecentSpan {
-    /// The first second.
-    pub first: u32,
-    /// The last second.
-    pub last: u32,
-    /// The last position that had such a call.
-    pub position: u64,
-}
-
 /// The longest [`MarkReason`].
 pub const REASON_BYTES_MAX: usize = 500;
 

@@ -132,7 +132,7 @@ pub struct Batch {
     /// Who sent its marks, when and why. Only a gateway fills this in.
     #[serde(default)]
     pub note: Option<Box<MarkNote>>,
-    /// What a feed has held its calls against. If that is out of date, the batch has no effect and uses no id. Only a
+    /// What an earlier release's feed had held its calls against. If that is out of date, the batch has no effect and uses no id. Only a
     /// [`Record`](crate::Record) stores it.
     #[serde(skip)]
     pub based_on: Option<Screening>,
@@ -159,7 +159,7 @@ pub enum Imported {
     Count,
 }
 
-/// A feed's look at the imported files. It is out of date once they have changed, if any has a call within its times.
+/// An earlier release's feed's look at the imported files, which stored logs have. It is out of date once they have changed, if any has a call within its times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Screening {
     /// The position as of which the files were listed.

@@ -139,9 +139,6 @@ impl WorkerService {
                 });
                 reply.with(host.runtime.within(WATCH_HOLD, seen).await)
             }
-            ToWorker::Overlap { position, reply } => {
-                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(position, Sources::overlap)).await)
-            }
             ToWorker::CopySources { reply } => {
                 reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(0, Sources::copy)).await)
             }

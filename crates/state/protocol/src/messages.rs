@@ -264,8 +264,6 @@ requests! {
         Reach { member: Member, limit: Duration } -> bool;
         /// Whether the leader has seen each of these updates' ids, and as of which position. `None` after a while.
         HasSeen { ids: Vec<(tidewater_model::Source, u64)> } -> Option<(Position, Vec<bool>)>;
-        /// Where files and other writers could have the same calls, as of this position or a later one.
-        Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
         /// All that the leader knows of the sources, and as of which position. `None` after a while.
         CopySources -> Option<(Position, crate::sources::SourcesCopy)>;
         /// Since which superstep it has counted, and by threshold, how often an unflagged vertex's score has risen to it.

@@ -172,7 +172,6 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/cases/{case}/members"
         | "GET /v1/rings/{label}/evidence"
         | "GET /v1/sources"
-        | "GET /v1/imports/overlap"
         | "GET /v1/imports/spans"
         | "GET /v1/log/end"
         | "POST /v1/pins"

@@ -247,6 +247,25 @@ async fn only_the_audit_log_names_a_subscriber() {
 }
 
 #[tokio::test]
+async fn an_import_beside_a_stream_is_answered_while_the_audit_log_fails() {
+    let guarded = Guarded::start().await;
+    let (writer, folder) = (&guarded.tokens[1], guarded.cluster.dir());
+    assert_eq!(guarded.write(writer, "a,1,insert,8,9,1,1700000000").await.status, 200);
+    let audit = folder.join("data/gateway-0.audit");
+    fs::remove_file(&audit).unwrap();
+    fs::create_dir(&audit).unwrap();
+    guarded.write(writer, "a,2,flag,8,,,").await.assert_refused(503, "audit log");
+    for (time, code) in [(1_700_000_000, 1), (1_700_000_001, 0)] {
+        fs::write(folder.join("calls"), format!("src,dst,time\n1,2,{time}\n")).unwrap();
+        let mut command = super::imports::import_command(&guarded.cluster.gateways()[0], folder, &["calls"]);
+        command.env("TIDEWATER_TOKEN", writer).env("TIDEWATER_CA", guarded.secrets.path().join("authority.pem"));
+        let output = command.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(code) && said.contains("--not-streamed") == (code == 1), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn an_audit_log_that_stalls_stops_only_what_must_be_audited() {
     let mut guarded = Guarded::start().await;
     let [reader, writer, _] = guarded.tokens.clone();

@@ -17,10 +17,10 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, Advance, Advanced, AlertPlace, BINARY, BatchAcknowledgement, Closing, Community,
     Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
-    IdsWanted, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, Interest, LogEnd, Marked,
-    MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
-    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
-    Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
+    Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds,
+    Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp,
+    Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
 
@@ -135,12 +135,6 @@ impl Client {
 
     pub(crate) async fn end_import(&self, import: Position) -> Result<Acknowledgement, Error> {
         self.session.post_json("/v1/imports/end", &ImportEnd { import }, ANSWER_LIMIT).await
-    }
-
-    /// Where files and other writers could have the same calls, as of the position `min_cutoff` or later.
-    pub async fn import_overlap(&self, min_cutoff: Position) -> Result<ImportOverlap, Error> {
-        let path = &format!("/v1/imports/overlap?min_cutoff={min_cutoff}");
-        self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
     }
 
     /// Which seconds files and streams have supplied, as of all that was acknowledged and the position `min_cutoff`.

@@ -15,7 +15,7 @@ use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources, Supply, Void, is_among};
+use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources, Supply, is_among};
 
 use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
@@ -107,13 +107,7 @@ impl Serialize for Sequencer {
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Stored(mut sequencer, losses, appendix, supply) = Stored::deserialize(deserializer)?;
-        let position = sequencer.position();
-        Arc::make_mut(&mut sequencer.sources).restore(
-            position,
-            losses.unwrap_or_default(),
-            appendix.unwrap_or_default(),
-            supply,
-        );
+        Arc::make_mut(&mut sequencer.sources).restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply);
         Ok(sequencer)
     }
 }
@@ -216,13 +210,10 @@ impl Sequencer {
         self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
-    /// Moves on to the next record, and empties it if it is [`Void`].
+    /// Moves on to the next record, and empties it if it is [void](tidewater_protocol::sources::Void).
     pub(super) fn enter(&mut self, logged: &mut Logged, settings: &Settings) {
         self.reach(logged.position, logged.checksum);
-        if let Err(void) = self.sources.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds) {
-            if void == Void::Outdated {
-                Arc::make_mut(&mut self.sources).note_outdated(logged.position);
-            }
+        if self.sources.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds).is_err() {
             if let Record::Batch(batch) = &logged.record {
                 let marks = (0..).zip(&batch.updates).filter(|(_, it)| it.change.is_mark()).map(|(index, _)| index);
                 Arc::make_mut(&mut self.sources).note_skipped_marks(
@@ -361,7 +352,7 @@ impl Sequencer {
     /// `None` if every row was seen before.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
         let position = self.position();
-        let repeats = Arc::make_mut(&mut self.sources).admit_chunk(position, &chunk).0?;
+        let repeats = Arc::make_mut(&mut self.sources).admit_chunk(&chunk).0?;
         self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
         Some(AdmittedChunk { chunk: chunk.without_sketch(), position, repeats, horizon: Horizon::default() })
     }

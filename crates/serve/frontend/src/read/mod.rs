@@ -35,9 +35,7 @@ use tidewater_protocol::homes::RANKING_BUCKET;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
-use tidewater_protocol::sources::{
-    Intent, Overlap, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict,
-};
+use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict};
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
 use self::lookups::Lookups;
@@ -346,15 +344,10 @@ impl Reader {
         Ok(self.ask_leader(to_worker::HasSeen { ids }, wait).await?.1)
     }
 
-    /// Likewise where files and other writers could have the same calls.
-    pub async fn overlap(&self, position: Position, wait: Duration) -> Result<(Position, Overlap), ReadError> {
-        self.ask_leader(to_worker::Overlap { position }, wait).await
-    }
-
     /// All that a leader knows of the sources, and the position that it is as of.
     pub(crate) async fn copy_sources(&self, wait: Duration) -> Result<(Position, Sources), ReadError> {
         let (position, copy) = self.ask_leader(to_worker::CopySources {}, wait).await?;
-        Ok((position, copy.restore(position)))
+        Ok((position, copy.restore()))
     }
 
     /// A page of the list of sources, and the position that it is as of: this one or a later one.

@@ -9,6 +9,9 @@ use crate::refusal::Refusal;
 pub fn parse(body: &[u8], _: Clock, _: &mut Subscribers) -> Result<Batch, Refusal> {
     let rules = "it must be a batch whose sources are valid and whose weights are at least 1, and just 1 with fields";
     let mut batch = match Record::decode(body) {
+        Ok(Record::Batch(Batch { based_on: Some(_), .. })) => {
+            return Err(Refusal::malformed("this batch is from an earlier release's feed; run this release's"));
+        }
         Ok(Record::Batch(batch)) => batch,
         Ok(_) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),
         Err(why) => return Err(Refusal::malformed(format!("{why}; {rules}"))),

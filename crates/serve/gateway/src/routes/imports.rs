@@ -7,11 +7,9 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{
-    Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportOverlap, ImportSpans, ImportedFiles, RecentSpan,
-};
+use tidewater_api::{Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles};
 use tidewater_model::{Import, KnownFile, SourceChange, Time, Window};
-use tidewater_protocol::sources::{Intent, Overlap, Sources};
+use tidewater_protocol::sources::{Intent, Sources};
 use utoipa::IntoParams;
 
 use super::sources::change_source;
@@ -71,22 +69,6 @@ pub struct AsOf {
     /// The answer reflects the log at least up to this position.
     #[serde(default)]
     min_cutoff: u64,
-}
-
-/// See where files and other writers could have the same calls
-///
-/// For `tidewater import` and `tidewater feed`, so that neither brings a call of the other's unasked.
-#[utoipa::path(get, path = "/v1/imports/overlap", tag = "Writes", params(AsOf),
-    responses((status = OK, description = "What the leader knows", body = ImportOverlap)),
-)]
-pub async fn overlap(
-    State(cluster): State<Arc<Cluster>>,
-    Query(AsOf { min_cutoff }): Query<AsOf>,
-) -> Result<Json<ImportOverlap>, Refusal> {
-    let (position, Overlap { files_changed_at, streamed, recent_after, recent, outdated_at }) =
-        cluster.reader(LEADER_LIMIT).await?.overlap(min_cutoff, LEADER_LIMIT).await?;
-    let recent = recent.into_iter().map(|([first, last], position)| RecentSpan { first, last, position }).collect();
-    Ok(Json(ImportOverlap { position, files_changed_at, streamed, recent_after, recent, outdated_at }))
 }
 
 /// See which seconds files and streams have supplied

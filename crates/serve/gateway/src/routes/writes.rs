@@ -77,7 +77,7 @@ pub async fn updates(
         if !batch.fields.is_empty() {
             clock.ensure_window()?;
         }
-        batch.imported = batch.based_on.is_none().then_some(imported);
+        batch.imported = Some(imported);
         let intent = intent_of(&batch, token.as_deref(), is_feed)?;
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         batch.note =

@@ -10,7 +10,6 @@ mod losses;
 mod name;
 mod outcome;
 mod owner_history;
-mod recent;
 mod sealed;
 mod seen;
 mod skipped_marks;
@@ -39,7 +38,6 @@ pub use self::losses::Losses;
 use self::name::Name;
 pub use self::outcome::{Outcome, SourcesCopy, Tally, Void, is_among};
 use self::owner_history::OwnerHistory;
-use self::recent::RecentTimes;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
@@ -123,21 +121,6 @@ pub struct SourceReport {
     pub runs_kept: usize,
 }
 
-/// Where the calls of files and those of other writers could be the same.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Overlap {
-    /// The position at which what is known of files last changed.
-    pub files_changed_at: Position,
-    /// Every call that came from no file is dated within one of these spans, which are in order.
-    pub streamed: Vec<[Time; 2]>,
-    /// Any such call that was logged after this position is dated within one of the `recent` spans.
-    pub recent_after: Position,
-    /// In order, each with the last position that had such a call of its times.
-    pub recent: Vec<([Time; 2], Position)>,
-    /// No batch after this one has been [outdated](Sources::is_outdated).
-    pub outdated_at: Position,
-}
-
 /// A page of the list of sources, which is in the order of their names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SourcePage {
@@ -173,11 +156,6 @@ pub struct Sources {
     appendix: Appendix,
     #[serde(skip)]
     supply: Supply,
-    /// See [`Overlap`] for these two. They decide nothing that is applied, so a checkpoint's position can stand in.
-    #[serde(skip)]
-    recent: RecentTimes,
-    #[serde(skip)]
-    outdated_at: Position,
 }
 
 /// What a checkpoint has of the sources after their [`Losses`]. One of an earlier build lacks it.
@@ -241,13 +219,8 @@ impl Sources {
 
     /// Whether a record would have no effect if it came next, because it is [based on](tidewater_model::Batch::based_on) a list
     /// of files that has changed since, and a file has some of its times.
-    pub fn is_outdated(&self, record: &Record) -> bool {
+    fn is_outdated(&self, record: &Record) -> bool {
         matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|it| self.imports.have_outdated(it)))
-    }
-
-    /// Takes note that the record at this position was.
-    pub fn note_outdated(&mut self, position: Position) {
-        self.outdated_at = position;
     }
 
     /// The sources by which Kafka feeds have announced themselves.
@@ -392,17 +365,6 @@ impl Sources {
         all
     }
 
-    /// What importers and feeds need, so that neither brings a call of the other's.
-    pub fn overlap(&self) -> Overlap {
-        Overlap {
-            files_changed_at: self.imports.files_changed_at(),
-            streamed: self.streamed(),
-            recent_after: self.recent.after(),
-            recent: self.recent.spans().collect(),
-            outdated_at: self.outdated_at,
-        }
-    }
-
     /// Forgets the index of each file that has no call after this time, which has left the window, and such streamed times.
     pub fn expire_indexes(&mut self, expired: Time) {
         self.imports.expire_indexes(expired);
@@ -446,10 +408,9 @@ impl Sources {
         &self.appendix
     }
 
-    /// Takes these in again, from a checkpoint at this position. One from before there were spans has no `supply`, and
+    /// Takes these in again, from a checkpoint. One from before there were spans has no `supply`, and
     /// its files get the spans that [their records](SourceChange::Files) give them.
-    pub fn restore(&mut self, position: Position, losses: Losses, appendix: Appendix, supply: Option<Supply>) {
-        (self.recent, self.outdated_at) = (RecentTimes::starting_after(position), position);
+    pub fn restore(&mut self, losses: Losses, appendix: Appendix, supply: Option<Supply>) {
         (self.losses, self.appendix) = (losses, appendix);
         self.supply = supply.unwrap_or_else(|| {
             let mut supply = Supply::default();

@@ -43,10 +43,10 @@ pub type Outcome = Result<Tally, Void>;
 pub struct SourcesCopy(Sources, Losses, Appendix, Supply);
 
 impl SourcesCopy {
-    /// The sources, which were copied at this position.
-    pub fn restore(self, position: Position) -> Sources {
+    /// The sources as they were copied.
+    pub fn restore(self) -> Sources {
         let Self(mut sources, losses, appendix, supply) = self;
-        sources.restore(position, losses, appendix, Some(supply));
+        sources.restore(losses, appendix, Some(supply));
         sources
     }
 }
@@ -62,7 +62,7 @@ impl Sources {
         self.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds)?;
         match logged.record {
             Record::Batch(batch) => return Ok(self.admit_batch(position, &batch, 0, |_, _| ())),
-            Record::Bulk(chunk) => return Ok(self.admit_chunk(position, &chunk).1),
+            Record::Bulk(chunk) => return Ok(self.admit_chunk(&chunk).1),
             Record::Source(change) => self.apply(position, change),
             Record::Advance(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
@@ -138,7 +138,7 @@ impl Sources {
                     if is_imported && batch.imported == Some(Imported::Skip) {
                         continue;
                     }
-                    self.note_streamed(position, [time; 2], batch.imported);
+                    self.note_streamed([time; 2], batch.imported);
                 }
                 apply(index as usize, update.change);
             }
@@ -149,14 +149,14 @@ impl Sources {
     }
 
     /// The same for a chunk. Returns the numbers of the rows that are repeats, unless no row is new.
-    pub fn admit_chunk(&mut self, position: Position, chunk: &BulkChunk) -> (Option<Vec<RangeInclusive<u64>>>, Tally) {
+    pub fn admit_chunk(&mut self, chunk: &BulkChunk) -> (Option<Vec<RangeInclusive<u64>>>, Tally) {
         let mut tally = Tally::default();
         let Some(seqs) = seqs_of(chunk) else { return (None, tally) };
         let repeats = Some(self.admit_counted(&chunk.source, seqs.clone(), &mut tally)).filter(|it| *it != [seqs]);
         if repeats.is_some() && !self.imports.brings_a_file(&chunk.source) {
             match (chunk.imported, chunk.latest) {
-                (Some((rule, span)), _) => self.note_streamed(position, span, Some(rule)),
-                (None, Some(latest)) => self.note_streamed(position, [chunk.earliest.min(latest), latest], None),
+                (Some((rule, span)), _) => self.note_streamed(span, Some(rule)),
+                (None, Some(latest)) => self.note_streamed([chunk.earliest.min(latest), latest], None),
                 (None, None) => {}
             }
         }
@@ -178,8 +178,7 @@ impl Sources {
     }
 
     #[inline]
-    fn note_streamed(&mut self, position: Position, span: [Time; 2], rule: Option<Imported>) {
-        self.recent.add(position, span[0], span[1]);
+    fn note_streamed(&mut self, span: [Time; 2], rule: Option<Imported>) {
         match rule {
             Some(_) => self.supply.note_streamed(span),
             None => self.appendix.streamed.add_roughly(span),
