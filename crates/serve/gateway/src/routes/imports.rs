@@ -19,7 +19,7 @@ use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
-use crate::writes::{LEADER_LIMIT, UnsentNodes, Writes};
+use crate::writes::{UnsentNodes, Writes};
 
 const CHECKS_AT_ONCE: usize = 8;
 
