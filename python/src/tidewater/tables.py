@@ -132,14 +132,16 @@ def _from_frame(frame: pd.DataFrame) -> pa.Table:
 
 def _ensure_zones(frame: pd.DataFrame) -> None:
     """Among objects, Arrow goes by the first time's zone, and takes a later one that has none for UTC."""
-    columns = [column for _, column in frame.items()]
-    levels = map(frame.index.get_level_values, range(frame.index.nlevels))
-    for values in (it for it in [*columns, *levels] if str(it.name).strip().lower() == "time"):
-        found = values.dtype.categories if isinstance(values.dtype, pd.CategoricalDtype) else values
-        if found.dtype == object and any(
-            isinstance(it, datetime) and it is not pd.NaT and not it.tzinfo for it in found
-        ):
+    columns = [pd.Index(column) for name, column in frame.items() if _is_time(name) and column.dtype.kind == "O"]
+    levels = [frame.index.get_level_values(level) for level, name in enumerate(frame.index.names) if _is_time(name)]
+    for values in columns + levels:
+        distinct = values.dropna().unique() if values.dtype.kind == "O" else ()
+        if any(isinstance(it, datetime) and it.tzinfo is None for it in distinct):
             raise ValueError(_NO_ZONE)
+
+
+def _is_time(name: object) -> bool:
+    return str(name).strip().lower() == "time"
 
 
 def _column(table: pa.Table, name: str) -> pa.ChunkedArray | None:
