@@ -13,7 +13,7 @@ For the same reason `backup --overwrite` had to guess which of two copies was so
 | A second file beside each | Two files cannot be written at once, and a lost one turns the check off |
 | The digest in the file's name | The names are documented, and a case's id is printed on tickets |
 | A trailer after the file | It would no longer be Parquet or JSON |
-| **An entry in the file, over all other bytes** | Chosen. pandas, DuckDB and `jq` read the file as before, and so do earlier releases |
+| **An entry in the file, over all other bytes** | Chosen. pandas, DuckDB and `jq` read the file as before |
 
 The digits are found by their place, not by parsing, so no parser sees a damaged file that has them. The digest covers the file's key too, because a snapshot's time is only in its name: one that was copied over another would otherwise be sound.
 

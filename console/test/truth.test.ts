@@ -45,7 +45,7 @@ test("calls and handsets are dated, and say what was not kept", async () => {
   const [response] = await Promise.all([page.waitForResponse("**/v1/query?*"), tab(page, "Handsets")]);
   const rounded: number = (await response.json()).rows[0][2];
   assert.ok(rounded <= THEN && THEN < rounded + DAY);
-  for (const words of [days(rounded, DAY), "hash 11241215…", "latest 16 handsets", "leading zeros"]) {
+  for (const words of [days(rounded, DAY), "hash 11241215…", "latest 16 handsets", "leading zeros", "none known"]) {
     await shows(details, words);
   }
   await link(page, "find").last().click();

@@ -174,3 +174,20 @@ def test_files_tell_of_late_calls_and_caps_and_a_handset_is_found_in_any_form(
     for condition, kinds in [(f"= {imei // 10}", ["cell", "imei"]), (f"IN (1, {imei // 10}07)", ["imei"])]:
         found = client.query(f"SELECT kind FROM links WHERE subscriber = {QUIET} AND value {condition}")
         assert [kind for (kind,) in found.rows] == kinds
+
+
+def test_a_snapshot_opens_in_pandas_and_duckdb_with_counts_that_subtract_and_says_which_are_at_a_cap(
+    start: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start("--window", "7d", "--programs", "fraud,activity,recent")
+    client = cluster.client()
+    client.write(history())
+    client.status()
+    subprocess.run([BINARY, "snapshot", "--to", tmp_path, "--min-score", "0", "--url", cluster.urls[0]], check=True)
+    (file,) = (tmp_path / "snapshots").iterdir()
+    frame = pd.read_parquet(file)
+    assert [name for name, kind in frame.dtypes.items() if kind == "uint64"] == ["id", "community"]
+    counts = frame.set_index("id")["hour_calls"]
+    assert (counts - counts[BUSY])[QUIET] == 2 - 1_024
+    for column, capped in [("recent_capped", BUSY), ("activity_capped", ROAMER)]:
+        assert duckdb.execute(f"SELECT id FROM '{file}' WHERE {column}").fetchall() == [(capped,)]

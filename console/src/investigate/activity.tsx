@@ -20,11 +20,11 @@ const linkToUsers = (id: Id, kind: Cell, value: Cell) =>
   );
 
 /** This scans every subscriber's handsets, so the number's own are shown without waiting for it. */
-async function countOthers(id: Id, handsets: string): Promise<Map<Cell | undefined, number>> {
-  if (!handsets) return new Map();
+async function countOthers(id: Id, handsets: string) {
+  if (!handsets) return { counts: new Map<Cell | undefined, number>(), isComplete: true };
   const condition = `kind = 'imei' AND value IN (${handsets}) AND subscriber <> ${id}`;
-  const { rows } = await query(`SELECT value, count(*) FROM links WHERE ${condition} GROUP BY value`);
-  return new Map(rows.map(([handset, users]) => [handset, Number(users)]));
+  const { rows, complete } = await query(`SELECT value, count(*) FROM links WHERE ${condition} GROUP BY value`);
+  return { counts: new Map(rows.map(([handset, users]) => [handset, Number(users)])), isComplete: complete !== false };
 }
 
 export function Handsets({ id }: { id: Id }) {
@@ -36,8 +36,8 @@ export function Handsets({ id }: { id: Id }) {
   const values = handsets!.map(([, value]) => value).join();
   const others = useOnce(values, () => countOthers(id, values));
   const users = ([kind, value]: Cell[]) => {
-    const number = kind === "imei" && others.value ? (others.value.get(value) ?? 0) : undefined;
-    if (number === 0) return <span class="faint">nobody</span>;
+    const number = kind === "imei" && others.value ? (others.value.counts.get(value) ?? 0) : undefined;
+    if (number === 0) return <span class="faint">{others.value?.isComplete ? "nobody" : "none known"}</span>;
     return (
       <a class="link" href={linkToUsers(id, kind!, value!)}>
         {number ? counted(number, "other") : "find"}
@@ -77,6 +77,9 @@ export function Handsets({ id }: { id: Id }) {
         {section("Cell", cells!)}
       </table>
       {handsets!.length >= KEPT.handsets && <p class="remark">Only its latest {KEPT.handsets} handsets are kept.</p>}
+      {others.value?.isComplete === false && (
+        <p class="remark">More numbers may have used these handsets, since some have had more than are kept.</p>
+      )}
       {cells!.length >= KEPT.cells && <p class="remark">Only its latest {KEPT.cells} cells are kept.</p>}
       {!!own.value?.rows.length && <p class="remark">Numbers are shown without leading zeros.</p>}
     </div>

@@ -130,7 +130,7 @@ mod tests {
 
     use super::*;
     use crate::case::Case;
-    use crate::snapshot::{Column, Metadata, Moment};
+    use crate::snapshot::{Column, Kind, Metadata, Moment};
 
     const MOMENT: Moment = Moment { time: 70, superstep: 5 };
 
@@ -138,7 +138,7 @@ mod tests {
     fn plain_snapshot(cluster: u64, min_score: u64) -> Bytes {
         let (cluster, (rises, namesakes)) = (tidewater_model::ClusterId::from_seed(cluster), Default::default());
         let metadata = Metadata { cluster, cutoff: 4, model: None, min_score, region: None, namesakes, rises };
-        let ids = Column { name: "id".into(), is_boolean: false, has_nulls: false, values: vec![2, 4] };
+        let ids = Column { name: "id".into(), kind: Kind::Unsigned, has_nulls: false, values: vec![2, 4] };
         snapshot::encode_plain(&metadata, &[ids]).unwrap()
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use itertools::Itertools;
-use parquet::basic::{Compression, Encoding, LogicalType, Type as PhysicalType, ZstdLevel};
+use parquet::basic::{Compression, ConvertedType, Encoding, LogicalType, Type as PhysicalType, ZstdLevel};
 use parquet::data_type::{BoolType, Int64Type};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
@@ -98,10 +98,21 @@ pub struct Entry {
 #[allow(missing_docs)]
 pub struct Column {
     pub name: String,
-    pub is_boolean: bool,
+    pub kind: Kind,
     /// Whether [`ABSENT`] stands for an empty result.
     pub has_nulls: bool,
     pub values: Vec<u64>,
+}
+
+/// What a column holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Ids and hashes, which need all 64 bits.
+    Unsigned,
+    /// Scores and counts. The difference of two unsigned ones would wrap in pandas.
+    Signed,
+    /// Marks.
+    Boolean,
 }
 
 /// What one row says of an alert.
@@ -136,10 +147,10 @@ pub fn encode(moment: Moment, metadata: &Metadata, columns: &[Column]) -> Result
 }
 
 pub(crate) fn encode_plain(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
-    let field = |column: &Column| match column.is_boolean {
-        true => Type::primitive_type_builder(&column.name, PhysicalType::BOOLEAN).build(),
-        false => Type::primitive_type_builder(&column.name, PhysicalType::INT64)
-            .with_logical_type(Some(LogicalType::integer(64, false)))
+    let field = |column: &Column| match column.kind {
+        Kind::Boolean => Type::primitive_type_builder(&column.name, PhysicalType::BOOLEAN).build(),
+        kind => Type::primitive_type_builder(&column.name, PhysicalType::INT64)
+            .with_logical_type(Some(LogicalType::integer(64, kind == Kind::Signed)))
             .build(),
     };
     let fields = columns.iter().map(|column| field(column).map(Arc::new)).collect::<Result<_, _>>()?;
@@ -169,7 +180,7 @@ pub(crate) fn encode_plain(metadata: &Metadata, columns: &[Column]) -> Result<By
                 rows.iter().map(|&row| Some(column.values[row]).filter(|&it| it != ABSENT || !column.has_nulls));
             let levels = Vec::from_iter(cells.clone().map(|cell| i16::from(cell.is_some())));
             let mut sink = group.next_column()?.expect("the schema was made from these columns");
-            if column.is_boolean {
+            if column.kind == Kind::Boolean {
                 let values = Vec::from_iter(cells.flatten().map(|value| value != 0));
                 sink.typed::<BoolType>().write_batch(&values, Some(&levels), None)?;
             } else {
@@ -181,6 +192,14 @@ pub(crate) fn encode_plain(metadata: &Metadata, columns: &[Column]) -> Result<By
         group.close()?;
     }
     Ok(writer.into_inner()?.into())
+}
+
+/// Which kind of integers each column of a query's answer has, given that answer as Parquet.
+pub fn integer_kinds(answer: Bytes) -> Result<Vec<Kind>> {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&answer)?;
+    let columns = footer.file_metadata().schema_descr().columns().iter();
+    let is_unsigned = columns.map(|column| column.converted_type() == ConvertedType::UINT_64);
+    Ok(is_unsigned.map(|is_unsigned| if is_unsigned { Kind::Unsigned } else { Kind::Signed }).collect())
 }
 
 /// A file's metadata.
@@ -215,7 +234,9 @@ pub fn scores(file: SavedFile) -> Result<(Metadata, Vec<Scored>)> {
     let is_unscored = |row: &Row| row.get_column_iter().nth(score).is_some_and(|(_, cell)| *cell == Field::Null);
     let rows = reader.get_row_iter(None)?.filter_ok(|row| !is_unscored(row)).map(|row| {
         let row = row?;
-        Ok(Scored { id: row.get_ulong(0)?, score: row.get_ulong(score)?, is_flagged: row.get_bool(flagged)? })
+        // Earlier releases wrote every integer as unsigned.
+        let score = row.get_long(score).map(i64::cast_unsigned).or_else(|_| row.get_ulong(score))?;
+        Ok(Scored { id: row.get_ulong(0)?, score, is_flagged: row.get_bool(flagged)? })
     });
     Ok((metadata, rows.collect::<Result<_>>()?))
 }
@@ -299,6 +320,7 @@ fn json_of(field: &Field) -> Result<Value> {
         Field::Null => Value::Null,
         Field::Bool(value) => value.into(),
         Field::ULong(value) => value.into(),
+        Field::Long(value) => value.cast_unsigned().into(),
         _ => bail!("it has a column of a type that no snapshot has"),
     })
 }
@@ -314,7 +336,11 @@ mod tests {
         let ids = Vec::from_iter((0..40_000).flat_map(|number| [u64::MAX - 2 * number, 2 * number]));
         let column = |name: &str, value: fn(u64) -> u64| Column {
             name: name.into(),
-            is_boolean: name == "odd",
+            kind: match name {
+                "id" => Kind::Unsigned,
+                "odd" => Kind::Boolean,
+                _ => Kind::Signed,
+            },
             has_nulls: name == "same",
             values: ids.iter().copied().map(value).collect(),
         };

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Community, Export, ExportOptions, Found, Lookup, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted,
+    Community, Export, ExportOptions, Found, Lookup, QueryFormat, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted,
 };
 
 use crate::{Client, Download, Error};
@@ -35,6 +35,12 @@ impl Pin {
     pub async fn stream_query(&self, sql: &str) -> Result<Download, Error> {
         let options = QueryOptions { format: None, pin: Some(self.name.clone()) };
         self.client.download_query(&Statement { sql: sql.into(), stream: true }, &options, Wanted::LATEST).await
+    }
+
+    /// A query's answer as Parquet, which alone says what type each column has.
+    pub async fn query_as_parquet(&self, sql: &str) -> Result<Download, Error> {
+        let options = QueryOptions { format: Some(QueryFormat::Parquet), pin: Some(self.name.clone()) };
+        self.client.download_query(&Statement { sql: sql.into(), stream: false }, &options, Wanted::LATEST).await
     }
 
     /// Up to 1,024 members of one of a program's communities. `P` and `R` have its columns, and its ring's, as fields.

@@ -9,8 +9,8 @@ use tidewater_client::{Cell, Client, Error, Pin, Status, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::fields::in_graph;
 use tidewater_model::VertexId;
-use tidewater_past::snapshot::{self, Column, Metadata, Moment};
-use tidewater_programs::ABSENT;
+use tidewater_past::snapshot::{self, Column, Kind, Metadata, Moment};
+use tidewater_programs::{ABSENT, Counters, RecentActivity, WindowActivity};
 use tidewater_records::Numbering;
 use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
@@ -19,6 +19,7 @@ use tokio::time::MissedTickBehavior;
 use super::{Place, score_columns};
 use crate::supervisor::stop_requested;
 
+const CAPPED_PROGRAMS: [&str; 2] = [WindowActivity::NAME, RecentActivity::NAME];
 const COUNTRY_CODE_DIGITS: [usize; 3] = [1, 2, 3];
 /// What may begin a national number that looks like another id. No id begins with 0, and 1 is a country's code too.
 const TRUNK_PREFIXES: [&str; 2] = ["", "8"];
@@ -137,16 +138,34 @@ fn national_forms(numbering: Numbering, ids: &[VertexId]) -> Vec<VertexId> {
 
 async fn read(pin: &Pin, status: &Status, min_score: u64) -> Result<(Moment, Vec<Column>)> {
     let [score, flagged] = score_columns(status);
-    let sql = format!(r#"SELECT * FROM subscribers WHERE "{flagged}" OR "{score}" >= {min_score}"#);
-    // CSV does not say which columns are booleans, and a row of JSON does.
-    let sample = pin.query::<Vec<Cell>>("SELECT * FROM subscribers LIMIT 1").await?.value;
-    let column = |(position, name): (usize, &String)| Column {
+    // A count that is at its cap must not pass for a total later on.
+    let capped = status.programs.iter().filter(|it| CAPPED_PROGRAMS.contains(&&*it.name) && it.switched_off.is_none());
+    let mut selection =
+        String::from_iter(["*".into()].into_iter().chain(capped.map(|it| format!(", {}_capped", it.name))));
+    let sample_of = |selection: &str| format!("SELECT {selection} FROM subscribers LIMIT 1");
+    // CSV says nothing of types. A row of JSON says which columns are booleans, and Parquet which are signed.
+    let sample = match pin.query::<Vec<Cell>>(&sample_of(&selection)).await {
+        // During an upgrade, the gateway may be of a release that does not have those columns.
+        Err(Error::Refused(problem)) if problem.status == 400 => {
+            selection = "*".into();
+            pin.query(&sample_of(&selection)).await?.value
+        }
+        outcome => outcome?.value,
+    };
+    let sql = format!(r#"SELECT {selection} FROM subscribers WHERE "{flagged}" OR "{score}" >= {min_score}"#);
+    let (mut download, mut typed_sample) = (pin.query_as_parquet(&sample_of(&selection)).await?, Vec::new());
+    while let Some(bytes) = download.next_bytes().await? {
+        typed_sample.extend_from_slice(&bytes);
+    }
+    let kinds = snapshot::integer_kinds(typed_sample.into())?;
+    let is_boolean = |position| sample.rows.first().is_some_and(|row| matches!(row[position], Cell::Boolean(_)));
+    let column = |(position, (name, kind)): (usize, (&String, Kind))| Column {
         name: name.clone(),
-        is_boolean: sample.rows.first().is_some_and(|row| matches!(row[position], Cell::Boolean(_))),
+        kind: if is_boolean(position) { Kind::Boolean } else { kind },
         has_nulls: false,
         values: Vec::new(),
     };
-    let mut columns = Vec::from_iter(sample.columns.iter().enumerate().map(column));
+    let mut columns = Vec::from_iter(sample.columns.iter().zip(kinds).enumerate().map(column));
     // In a snapshot, the bare names are the scoring program's.
     for (bare, qualified) in [("score", score), ("flagged", flagged)] {
         let [taken, own] = [bare, &qualified].map(|name| columns.iter().position(|column| column.name == name));
