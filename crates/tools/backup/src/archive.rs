@@ -331,8 +331,8 @@ impl Archive {
             }
         }
         log.checksum = sequencer.log_checksum();
-        let is_single = |name: &str| [SETTINGS, MODEL, TIME, LOST_WRITES, INHERITANCE, BACKUPS_BEGUN].contains(&name);
-        for name in manifest.objects.keys().filter(|name| is_single(name) || name.starts_with(PAST_PREFIX)) {
+        // Those in no folder are not listed by name, so that a new one cannot be forgotten.
+        for name in manifest.objects.keys().filter(|name| !name.contains('/') || name.starts_with(PAST_PREFIX)) {
             self.get(manifest, name).await?;
         }
         let check = async |name| self.get(manifest, &index_name(name)).await.map(drop);
