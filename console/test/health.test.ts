@@ -88,6 +88,11 @@ describe("clusters that are harmed", { concurrency: true }, () => {
       await shows(row(words), "under way").finally(() => nodes.forEach((name) => cluster.kill(name, "SIGCONT")));
       await shows(row(words), /^for [\d.]+ m?s$/);
     }
+    // One that thaws late is repaired away, and is a spare until it has been taken in again.
+    await until(
+      "all workers to be at work",
+      async () => JSON.parse(await cluster.request("status")).worker_count === 3,
+    );
     await until("a green badge", () => isGreen(page));
     await cluster.restart();
     await row("all 3 workers have restarted").waitFor();

@@ -45,11 +45,17 @@ test("calls and handsets are dated, and say what was not kept", async () => {
   const [response] = await Promise.all([page.waitForResponse("**/v1/query?*"), tab(page, "Handsets")]);
   const rounded: number = (await response.json()).rows[0][2];
   assert.ok(rounded <= THEN && THEN < rounded + DAY);
-  for (const words of [days(rounded, DAY), "hash 11241215…", "latest 16 handsets", "leading zeros", "none known"]) {
+  for (const words of [days(rounded, DAY), "hash 11241215…", "latest 16 handsets", "leading zeros"]) {
     await shows(details, words);
   }
   await link(page, "find").last().click();
   await shows(card(page, "Answer"), "rounded down, by up to 86,400 s");
+
+  // The first caller may have used this handset too, among those that are no longer kept.
+  await cluster.call([call(callee, caller, "860000000000009")]);
+  const other = await visit(`#/subscriber/${callee}`);
+  await tab(other, "Handsets");
+  await shows(card(other, "Contacts"), "none known");
 });
 
 test("a link asks its question again, and a saved file has the rows on the screen", async () => {
