@@ -1,9 +1,11 @@
 //! Objects in a folder or on S3, through the `object_store` crate.
 
+mod bucket;
 mod credentials;
 mod drafts;
 mod endpoints;
 mod objects;
+mod server;
 mod transfer;
 
 use std::path::{Path, PathBuf};
@@ -12,11 +14,11 @@ use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, RetryConfig};
 use tidewater_host::Store;
 use tokio::runtime::Handle;
 
+use self::bucket::Bucket;
 use self::credentials::CredentialsFile;
 use self::drafts::Drafts;
 use self::endpoints::Endpoint;
@@ -159,7 +161,7 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
     let at = |url| base.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url).with_allow_http(true);
     let builders = if urls.is_empty() { vec![base.clone()] } else { urls.iter().map(at).collect() };
     let build = |builder: AmazonS3Builder| match builder.build() {
-        Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix)) as Endpoint),
+        Ok(client) => Ok(Arc::new(Bucket::new(client, bucket, prefix)) as Endpoint),
         Err(error) => Err(OpenError::new(&what, error)),
     };
     builders.into_iter().map(build).collect()

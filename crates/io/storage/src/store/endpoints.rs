@@ -1,8 +1,9 @@
 //! Chooses among a store's equivalent servers, so that no call waits for one while another answers.
 //!
 //! A frozen S3 server accepts connections and never answers. So a read that is slow to begin is put to the next endpoint
-//! too, and the first to find its object wins. A write is not repeated while it may still succeed, since one that is
-//! carried out late can undo a newer one. It goes to an endpoint that has just answered a read.
+//! too, and the first to find its object wins. A write is not raced, since its object may be large. It goes to an endpoint
+//! that has just answered a read, and is repeated after a failure, by `object_store` and then at the next endpoint. So
+//! any write may be carried out once more, later, and no key is ever given two different contents.
 //! Nor is a listing raced: what it leaves out counts as absent, so it comes from the endpoint that takes the writes.
 
 use std::sync::Arc;
@@ -11,11 +12,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::path::Path as Key;
-use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tidewater_host::StoreError;
 use tokio::time::{Instant, timeout};
 
+use super::server::Server;
 use super::transfer::{SILENCE_LIMIT, in_time, unavailable};
 
 /// A read is hedged once it has taken this many times as long to begin as the last one did, so that a store which is
@@ -25,7 +26,7 @@ const HEDGE_PAUSE_MIN: Duration = Duration::from_millis(100);
 /// No endpoint that answers within this time lags, and none is waited for longer while another has not been asked.
 const PROMPT: Duration = Duration::from_secs(1);
 
-pub(super) type Endpoint = Arc<dyn ObjectStore>;
+pub(super) type Endpoint = Arc<dyn Server>;
 
 /// What a read is for, which decides whose word that there is no such object will do. Some stores tell each other of
 /// new objects late, so one endpoint's is not enough as a rule.
@@ -105,6 +106,11 @@ impl Endpoints {
     pub fn new(all: Vec<Endpoint>) -> Self {
         let record = Record { favourite: 0, latency: Duration::ZERO, delays: vec![None; all.len()] };
         Self { all, record: Arc::new(Mutex::new(record)) }
+    }
+
+    /// The [name](Server::name) that they all have.
+    pub fn name(&self) -> &str {
+        self.all[0].name()
     }
 
     /// Has the endpoints race to `begin` a read, and the winner `finish` it. If that fails, the others race again.
@@ -201,7 +207,7 @@ impl Endpoints {
             let key = key.clone();
             in_time(async move {
                 use object_store::Error::{NotFound, PermissionDenied};
-                match store.head(&key).await {
+                match store.look(&key).await {
                     Ok(_) | Err(NotFound { .. } | PermissionDenied { .. }) => Ok(()),
                     Err(error) => Err(error),
                 }

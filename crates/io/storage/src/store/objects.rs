@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
 use object_store::path::Path as Key;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::checksum;
 use tokio::runtime::Handle;
@@ -56,7 +55,7 @@ impl Objects {
 
     async fn head(&self, key: &str) -> Result<ObjectMeta, StoreError> {
         self.run(key, |shared, key| async move {
-            let begin = |store: Endpoint, key| async move { in_time(store.head(&key)).await };
+            let begin = |store: Endpoint, key| async move { in_time(store.look(&key)).await };
             shared.endpoints.read((Read::Presence, &key), None, begin, |_, found| ready(Ok(found))).await
         })
         .await
@@ -64,7 +63,7 @@ impl Objects {
 
     async fn get_from(&self, first: Option<usize>, key: &str) -> Result<Bytes, StoreError> {
         self.run(key, |shared, key| async move {
-            let begin = |store: Endpoint, key| async move { in_time(store.get(&key)).await };
+            let begin = |store: Endpoint, key| async move { in_time(store.fetch(&key, GetOptions::default())).await };
             shared.endpoints.read((Read::Object, &key), first, begin, |store, found| download(store, &key, found)).await
         })
         .await
@@ -127,7 +126,8 @@ impl Store for Objects {
     async fn fingerprint(&self, key: &str) -> Result<Option<u64>, StoreError> {
         // A file's tag has its inode, which tells even a copy that keeps its time.
         let ObjectMeta { last_modified, e_tag, .. } = self.head(key).await?;
-        Ok(Some(checksum(last_modified.timestamp_micros() as u64, e_tag.unwrap_or_default().as_bytes())))
+        let origin = self.shared.endpoints.name().to_owned() + &e_tag.unwrap_or_default();
+        Ok(Some(checksum(last_modified.timestamp_micros() as u64, origin.as_bytes())))
     }
 
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
@@ -151,7 +151,8 @@ impl Store for Objects {
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let list = self.run(folder, |shared, folder| async move {
-            shared.endpoints.list(&folder, |store| keys_under(store, &folder)).await
+            let folder = &folder;
+            shared.endpoints.list(folder, |store| async move { store.keys_under(folder).await }).await
         });
         list.await.map_err(no_such_bucket)
     }
@@ -163,21 +164,13 @@ impl Store for Objects {
                 tokio::spawn(Arc::clone(&disk.drafts).sweep(Key::from_iter([top])));
             }
             let key = &key;
-            shared.endpoints.write(key, |store| async move { in_time(store.delete(key)).await }).await
+            shared.endpoints.write(key, |store| async move { in_time(store.remove(key)).await }).await
         });
         match delete.await {
             Err(StoreError::Missing(_)) => Ok(()),
             outcome => outcome,
         }
     }
-}
-
-async fn keys_under(store: Endpoint, folder: &Key) -> Result<Vec<String>, StoreError> {
-    let (mut objects, mut keys) = (store.list(Some(folder)), Vec::new());
-    while let Some(object) = in_time(objects.try_next()).await? {
-        keys.push(object.location.into());
-    }
-    Ok(keys)
 }
 
 /// What "not found" means for a call that names no existing object.

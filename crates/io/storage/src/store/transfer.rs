@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path as Key;
-use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ObjectStoreExt};
+use object_store::{GetOptions, GetRange, GetResult, GetResultPayload};
 use tidewater_host::StoreError;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,12 +34,14 @@ fn no_answer_in(limit: Duration) -> StoreError {
 
 fn convert(error: object_store::Error) -> StoreError {
     match error {
-        // A server that is starting says this, and it is no news of the object.
-        object_store::Error::NotFound { path, source } if !source.to_string().contains("NoSuchBucket") => {
-            StoreError::Missing(path)
-        }
+        object_store::Error::NotFound { ref path, .. } if is_missing(&error) => StoreError::Missing(path.clone()),
         error => unavailable(error),
     }
+}
+
+/// A server that is starting says that there is no such bucket, which is no news of the object.
+pub(super) fn is_missing(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotFound { source, .. } if !source.to_string().contains("NoSuchBucket"))
 }
 
 pub(super) fn unavailable(error: impl ToString) -> StoreError {
@@ -69,7 +71,7 @@ pub(super) async fn download(store: Endpoint, key: &Key, mut found: GetResult) -
             return Err(failure);
         }
         let rest = GetOptions { range: Some(GetRange::Offset(object.len() as u64)), if_match, ..GetOptions::default() };
-        found = in_time(store.get_opts(key, rest)).await.map_err(|_| failure)?;
+        found = in_time(store.fetch(key, rest)).await.map_err(|_| failure)?;
     }
 }
 
@@ -103,7 +105,7 @@ impl Uploader {
         let limit = (SILENCE_LIMIT + sending) * (SLOWNESS_ALLOWED << doublings);
         let silence = async {
             sleep(sending + SILENCE_LIMIT / 4).await;
-            while !matches!(in_time(store.head(key)).await, Err(StoreError::Unavailable(_))) {
+            while !matches!(in_time(store.look(key)).await, Err(StoreError::Unavailable(_))) {
                 sleep(SILENCE_LIMIT / 4).await;
             }
             // Even if that request fails at once, the upload has its usual time.
@@ -111,7 +113,7 @@ impl Uploader {
         };
         tokio::select! {
             biased;
-            outcome = store.put(key, object.into()) => outcome.map_err(convert)?,
+            outcome = store.save(key, object) => outcome.map_err(convert)?,
             () = silence => return Err(no_answer_in(began.elapsed())),
             () = sleep(limit) => {
                 self.doublings.fetch_max(DOUBLINGS_MAX.min(doublings + 1), Ordering::Relaxed);

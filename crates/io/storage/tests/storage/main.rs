@@ -9,6 +9,7 @@ mod kafka_faults;
 mod kafka_log;
 mod mirror;
 mod s3_faults;
+mod s3_protocol;
 mod s3_store;
 mod servers;
 mod witness_disk;

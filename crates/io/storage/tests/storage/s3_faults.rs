@@ -95,7 +95,7 @@ async fn on(name: &str, endpoints: &[Endpoint], test: impl AsyncFnOnce(Arc<dyn S
 }
 
 /// Runs one test in a process that has these of AWS's variables, and no others.
-fn run_copy(test: &str, variables: &[(&str, &str)]) {
+pub fn run_copy(test: &str, variables: &[(&str, &str)]) {
     let mut copy = Command::new(std::env::current_exe().unwrap());
     for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
         copy.env_remove(name);
@@ -106,7 +106,7 @@ fn run_copy(test: &str, variables: &[(&str, &str)]) {
 }
 
 /// A crowded machine may fail an attempt. A store that cannot do this fails them all.
-async fn in_some_attempt<T>(attempt: impl AsyncFn() -> Result<T, StoreError>) -> T {
+pub async fn in_some_attempt<T>(attempt: impl AsyncFn() -> Result<T, StoreError>) -> T {
     for _ in 0..4 {
         if let Ok(outcome) = attempt().await {
             return outcome;
@@ -119,6 +119,8 @@ async fn in_some_attempt<T>(attempt: impl AsyncFn() -> Result<T, StoreError>) ->
 async fn a_missing_bucket_is_no_missing_object() {
     on("a_missing_bucket_is", &[Endpoint::Failing(404, "NoSuchBucket")], async |store| {
         assert!(matches!(store.get("a").await, Err(StoreError::Unavailable(_))));
+        assert!(matches!(store.contains("a").await, Err(StoreError::Unavailable(_))));
+        assert!(matches!(store.size("a").await, Err(StoreError::Unavailable(_))));
     })
     .await;
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::*;
@@ -12,9 +13,9 @@ const QUICK: Duration = Duration::from_millis(10);
 const SLOW: Duration = Duration::from_secs(4);
 const FROZEN: Duration = Duration::from_secs(3600);
 
-type Server = Arc<ThrottledStore<Endpoint>>;
+type Server = Arc<ThrottledStore<Arc<dyn ObjectStore>>>;
 
-fn server(objects: Endpoint, delay: Duration) -> Server {
+fn server(objects: Arc<dyn ObjectStore>, delay: Duration) -> Server {
     let server = Arc::new(ThrottledStore::new(objects, ThrottleConfig::default()));
     set_delay(&server, delay);
     server
