@@ -44,6 +44,13 @@ pub enum TrustError {
     Outvoted(usize),
 }
 
+/// Whether the epoch that saved a checkpoint went on to agree with another replica at this meeting.
+fn vouches_for(meeting: &Meeting, checkpoint: &Checkpoint) -> bool {
+    let majority = meeting.majority().filter(|_| meeting.arrivals.len() >= 2);
+    let agrees = |arrival: &Arrival| arrival.epoch == checkpoint.epoch.number && Some(arrival.digest) == majority;
+    checkpoint.cutoff <= meeting.cutoff && meeting.arrivals.iter().any(agrees)
+}
+
 impl ControlState {
     pub(super) fn note_arrival(&mut self, cutoff: Position, arrival: Arrival) {
         let is_shadow = self.replica(arrival.replica).is_shadow();
@@ -57,6 +64,8 @@ impl ControlState {
             && meeting.arrivals.len() > 1
         {
             self.compare(&meeting);
+            let kept = self.checkpoints().filter(|checkpoint| vouches_for(&meeting, checkpoint));
+            self.agreed = kept.chain(&self.agreed).max_by_key(|checkpoint| checkpoint.cutoff).cloned();
         }
         self.stop_disputed_epochs();
     }
@@ -106,16 +115,15 @@ impl ControlState {
 
     /// What a backup falls back on while every replica is disputed.
     pub fn disputed_checkpoints(&self) -> DisputedCheckpoints {
-        let agreed = self.meetings.iter().flat_map(|meeting| {
-            let majority = meeting.majority().filter(|_| meeting.arrivals.len() >= 2);
-            let agreeing = meeting.arrivals.iter().filter(move |arrival| Some(arrival.digest) == majority);
-            agreeing.map(|arrival| (arrival.epoch, meeting.cutoff))
-        });
-        let is_agreed =
-            |it: &Checkpoint| agreed.clone().any(|(epoch, cutoff)| it.epoch.number == epoch && it.cutoff <= cutoff);
+        let is_agreed = |it: &Checkpoint| {
+            self.agreed.as_ref() == Some(it) || self.meetings.iter().any(|meeting| vouches_for(meeting, it))
+        };
         let disputed = self.replicas.iter().filter(|replica| replica.dispute.is_some());
-        let checkpoints = disputed.flat_map(|replica| &replica.checkpoints).sorted_by_key(|it| Reverse(it.cutoff));
-        let (agreed, doubtful) = checkpoints.cloned().partition(is_agreed);
+        let mut checkpoints = Vec::from_iter(disputed.flat_map(|replica| &replica.checkpoints));
+        let given_up = self.agreed.as_ref().filter(|agreed| !checkpoints.is_empty() && !checkpoints.contains(agreed));
+        checkpoints.extend(given_up);
+        let (agreed, doubtful) =
+            checkpoints.into_iter().sorted_by_key(|it| Reverse(it.cutoff)).cloned().partition(is_agreed);
         DisputedCheckpoints { agreed, doubtful }
     }
 

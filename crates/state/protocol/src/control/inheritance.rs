@@ -75,6 +75,7 @@ impl Inheritance {
             repairs: _,
             renumbered_epoch: _,
             kept: _,
+            agreed: _,
             replaced_at: _,
         } = state;
         // Programs that the settings have asked for wait only for a reload, and a rebuild is one.

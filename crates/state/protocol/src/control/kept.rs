@@ -24,9 +24,10 @@ impl ControlState {
         self.replica(replica).checkpoints.iter().chain(self.kept.reserves.get(&replica).into_iter().flatten())
     }
 
-    /// The checkpoints that replicas fall back on if they cannot read the ones that they have borrowed.
+    /// The checkpoints that replicas fall back on if they cannot read the ones that they have borrowed, and the one
+    /// that a backup falls back on if they differ. The log after each is kept too.
     pub fn reserved_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.kept.reserves.values().flatten()
+        self.kept.reserves.values().flatten().chain(&self.agreed)
     }
 
     /// The cutoff of the checkpoint that a rebuild would start from, or 0.
@@ -109,6 +110,7 @@ impl ControlState {
     /// Gives up the reserves that would bring a skipped position back.
     pub(super) fn skip_in_reserves(&mut self, position: Position) {
         self.kept.reserves.values_mut().for_each(|reserve| reserve.retain(|kept| kept.cutoff < position));
+        self.agreed.take_if(|agreed| agreed.cutoff >= position);
     }
 
     /// Gives up the reserves of replicas that have saved a checkpoint, or are disputed, released or dropped.
@@ -118,5 +120,10 @@ impl ControlState {
             !has_saved && replica.dispute.is_none() && replica.holds_log()
         };
         self.kept.reserves.retain(|&replica, _| self.replicas.get(replica).is_some_and(needs_them));
+        // A replica that is not compared with any other would hold the log for ever. It can be in no new dispute either.
+        let is_disputed = self.replicas.iter().any(|replica| replica.dispute.is_some());
+        if !is_disputed && self.serving().filter(|(_, replica)| replica.holds_log()).count() < 2 {
+            self.agreed = None;
+        }
     }
 }

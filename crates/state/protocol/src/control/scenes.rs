@@ -26,6 +26,7 @@ use super::worker_status::WorkerStatus;
 use crate::epoch::Epoch;
 use crate::settings::Settings;
 use crate::sickness::Sickness;
+use crate::store::checkpoint_keys::Origin;
 
 /// A control state with replicas that run the program "old". Each has a checkpoint, and all are in step.
 struct Scene {
@@ -283,17 +284,45 @@ fn only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted() {
 }
 
 #[test]
-#[should_panic(expected = "every checkpoint is doubtful")]
-fn open_bug_replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed() {
-    let mut scene = Scene::new(2);
-    scene.meet("a?");
-    for base in 2..10 {
-        (0..2).for_each(|replica| scene.save(replica, base));
+fn replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed_however_long_ago_that_was() {
+    for (replicas, saves, missed_meetings) in itertools::iproduct!([2, 3], [0, 2, 8], [0, 3, 40]) {
+        let mut scene = Scene::new(replicas);
+        scene.save(1, 2);
+        scene.meet(&"aaa"[..replicas]);
+        let expected = scene.state.replica(1).checkpoints[0].clone();
+        (0..missed_meetings).for_each(|_| scene.meet(&"a--"[..replicas]));
+        scene.meet(&"a??"[..replicas]);
+        for (base, replica) in itertools::iproduct!(3..3 + saves, 0..replicas) {
+            scene.save(replica, base);
+        }
+        (1..replicas).zip("bc".chars()).for_each(|(replica, digest)| scene.arrive(replica, digest));
+        (0..replicas).for_each(|replica| assert!(scene.claim(replica, false)));
+
+        assert_eq!(scene.state.disputed_checkpoints().agreed.first(), Some(&expected));
+        let is_garbage = |name: &String| Origin::of(&expected.key_of(name)).unwrap().is_garbage(&scene.state);
+        assert!(!expected.first_names().iter().any(is_garbage));
+        assert!(scene.state.reserved_checkpoints().any(|kept| *kept == expected), "the log after it may be trimmed");
     }
-    scene.arrive(1, 'b');
-    let disputed = scene.state.disputed_checkpoints();
-    assert!(!disputed.doubtful.is_empty());
-    assert!(!disputed.agreed.is_empty(), "every checkpoint is doubtful");
+}
+
+#[test]
+fn no_checkpoint_is_kept_for_a_comparison_that_cannot_come() {
+    let endings: [fn(&mut Scene); 3] = [
+        |scene| scene.start_shadow("new"),
+        |scene| scene.log(ControlRecord::Release { epoch: scene.epoch(1) }),
+        |scene| {
+            scene.configure("old", 1);
+            assert!(scene.claim(0, false));
+        },
+    ];
+    for (number, end) in endings.into_iter().enumerate() {
+        let mut scene = Scene::new(2);
+        (2..5).for_each(|base| scene.save(0, base));
+        scene.meet(if number == 1 { "a-" } else { "aa" });
+        assert!(scene.state.agreed.is_some());
+        end(&mut scene);
+        assert_eq!(scene.state.agreed, None, "{number}");
+    }
 }
 
 #[test]

@@ -340,6 +340,8 @@ pub struct ControlState {
     pub(super) later_leap_hold: LeapHold,
     /// Which dates calls may have. Version 16 lacks the fields from here on.
     pub(super) dates: Dates,
+    /// The newest checkpoint from before the replicas last agreed, kept in case they differ at their next meeting.
+    pub(super) agreed: Option<Checkpoint>,
 }
 
 impl ControlRecord {

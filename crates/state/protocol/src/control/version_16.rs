@@ -15,7 +15,7 @@ pub(super) fn decode(record: &[u8]) -> Result<ControlRecord, FormatError> {
 
 /// A snapshot gets the added fields as a blank log has them. Any other record ends before those.
 pub(super) fn decode_payload(mut payload: Vec<u8>) -> Result<ControlRecord, FormatError> {
-    let ControlState { dates, .. } = ControlState::default();
-    append(&mut payload, &dates);
+    let ControlState { dates, agreed, .. } = ControlState::default();
+    append(&mut payload, &(dates, agreed));
     take(&mut &*payload).map_err(|_| FormatError::Malformed(RECORD.name))
 }
