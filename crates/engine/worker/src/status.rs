@@ -12,7 +12,7 @@ use tidewater_model::ClusterId;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::messages::{Ending, Heartbeat, Readers, TermReport, Trouble};
+use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
 
@@ -242,8 +242,7 @@ impl EpochStatus {
         pins: &Pins,
     ) -> Heartbeat {
         // In this order, since a worker takes no more pins once it has left.
-        let of_epoch = self.is_at_work().ok().map(|_| Readers::OfEpoch);
-        let readers = (pins.count() > 0).then_some(Readers::OfPins).or(of_epoch);
+        let has_readers = self.is_at_work().is_ok() || pins.count() > 0;
         self.state.with(|state| Heartbeat {
             unix_time: self.runtime.unix_time(),
             coordinators,
@@ -256,7 +255,7 @@ impl EpochStatus {
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
             memory_limit,
-            readers,
+            has_readers,
             has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
             pace: state.pace.at(self.runtime.now()),
             checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },

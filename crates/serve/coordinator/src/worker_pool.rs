@@ -9,7 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use tidewater_protocol::control::{ControlState, Need, ReplicaState, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::{Epoch, Member};
-use tidewater_protocol::messages::{Heartbeat, Readers, Trouble};
+use tidewater_protocol::messages::{Heartbeat, Trouble};
 use tidewater_protocol::results::PIN_LEASE;
 use tidewater_protocol::sickness::{FAILED, Sickness};
 
@@ -233,11 +233,8 @@ impl WorkerPool {
         let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let (is_retired, is_silent) = (state.orders().retired.contains(name), self.detector.is_silent(name, now));
-            let has_readers = heartbeat.readers.is_some_and(|readers| match readers {
-                Readers::OfEpoch => !is_silent,
-                // Pins outlast a pause that is shorter than their lease.
-                Readers::OfPins => !self.detector.is_overdue(name, PIN_LEASE, now),
-            });
+            // A silent worker may have taken a pin since its last heartbeat, and pins outlast a pause within their lease.
+            let has_readers = (is_silent || heartbeat.has_readers) && !self.detector.is_overdue(name, PIN_LEASE, now);
             let status = match self.sickness(member) {
                 _ if is_retired && has_readers => WorkerStatus::Retiring,
                 _ if is_retired => WorkerStatus::Retired,
@@ -271,7 +268,7 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::control::ControlRecord;
+    use tidewater_protocol::control::{ControlRecord, Orders};
     use tidewater_protocol::sickness::CheckResults;
 
     use super::*;
@@ -282,6 +279,41 @@ mod tests {
         Member { name: name.into(), machine: name.into(), address: name.into(), incarnation: 0, zone: None }
     }
 
+    fn heartbeat(name: &str) -> Heartbeat {
+        Heartbeat {
+            unix_time: Duration::ZERO,
+            coordinators: Vec::new(),
+            member: member(name),
+            build: 0,
+            own_replica: Some(0),
+            replica: 0,
+            epoch: 1,
+            term: Default::default(),
+            trouble: None,
+            has_regained_object: false,
+            memory_limit: None,
+            has_read_store: true,
+            has_readers: false,
+            pace: Duration::ZERO,
+            checks: CheckResults::default(),
+        }
+    }
+
+    #[test]
+    fn a_silent_worker_is_retired_only_once_any_pin_has_lapsed_whatever_it_last_said() {
+        let (mut state, mut orders) = (ControlState::default(), Orders { revision: 1, ..Orders::default() });
+        orders.retire("paused", true);
+        state.apply(1, ControlRecord::Orders(orders));
+        for has_readers in [false, true] {
+            let mut pool = WorkerPool::new(0, 2 * SECOND, Duration::ZERO);
+            pool.hear(Heartbeat { has_readers, ..heartbeat("paused") }, SECOND);
+            let status = |silence| pool.statuses(&state, SECOND + silence).unwrap()["paused"];
+            assert_eq!(status(SECOND) == WorkerStatus::Retiring, has_readers);
+            assert_eq!([5 * SECOND, PIN_LEASE].map(status), [WorkerStatus::Retiring; 2]);
+            assert_eq!(status(PIN_LEASE + SECOND), WorkerStatus::Retired);
+        }
+    }
+
     #[test]
     fn a_slow_worker_is_fitter_than_one_that_is_unreachable_or_quarantined() {
         let (mut pool, quick) = (WorkerPool::new(0, 2 * SECOND, Duration::ZERO), Some(Duration::ZERO));
@@ -290,28 +322,7 @@ mod tests {
         for (name, network) in networks {
             let checks =
                 CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, graph_percent: 0 };
-            let (member, pace) = (member(name), Duration::ZERO);
-            let own_replica = Some(0);
-            pool.hear(
-                Heartbeat {
-                    unix_time: Duration::ZERO,
-                    coordinators: Vec::new(),
-                    member,
-                    build: 0,
-                    own_replica,
-                    replica: 0,
-                    epoch: 1,
-                    term: Default::default(),
-                    trouble: None,
-                    has_regained_object: false,
-                    memory_limit: None,
-                    has_read_store: true,
-                    readers: None,
-                    pace,
-                    checks,
-                },
-                SECOND,
-            );
+            pool.hear(Heartbeat { checks, ..heartbeat(name) }, SECOND);
         }
         let mut state = ControlState::default();
         let epoch = Epoch { members: vec![member("well"), member("blamed")], ..Epoch::on_machines([0]) };

@@ -114,8 +114,8 @@ pub struct Heartbeat {
     pub has_regained_object: bool,
     /// Whether it has read anything from the store in that epoch.
     pub has_read_store: bool,
-    /// Why readers may still need it, if they may.
-    pub readers: Option<Readers>,
+    /// Whether readers may still need it: it is at work, or holds a pin, which outlasts its epoch.
+    pub has_readers: bool,
     /// Its `memory_limit` in bytes, if it has one.
     pub memory_limit: Option<u64>,
     /// How long its supersteps are taking just now.
@@ -125,15 +125,6 @@ pub struct Heartbeat {
     /// The coordinators in its settings.
     pub coordinators: Vec<Address>,
     pub checks: CheckResults,
-}
-
-/// What a worker answers readers from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Readers {
-    /// It is at work, and holds no pin.
-    OfEpoch,
-    /// It holds a pin, which outlasts its epoch.
-    OfPins,
 }
 
 /// What a coordinator needs to know of a worker in order to resize or repair its epoch.

@@ -6,12 +6,13 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::Output;
+use tidewater_protocol::results::PIN_LEASE;
 use tokio::time::{Instant, timeout_at};
 
 /// How long it waits for a worker that is giving up no vertices.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(600);
-/// The coordinator lists a worker that it hears well within this time, even if it has just taken over.
-const LISTING_LIMIT: Duration = Duration::from_secs(15);
+/// A coordinator that has just started does not list a worker that is paused. Its pins lapse within this time.
+const LISTING_LIMIT: Duration = PIN_LEASE;
 /// A wait for readers is explained once it has lasted this long.
 const NOTICE_DELAY: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -79,7 +80,7 @@ async fn await_readers(client: &Client, worker: &str) -> Result<()> {
             None => {}
         }
         if status.left_out.contains_key(worker) && notice_due.take_if(|due| *due < Instant::now()).is_some() {
-            eprintln!("{worker} has left, and is waiting for the exports and pins that still read from it.");
+            eprintln!("{worker} has left, and is waiting for the exports and pins that may still read from it.");
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

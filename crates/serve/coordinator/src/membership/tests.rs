@@ -62,7 +62,7 @@ impl Scene {
             has_regained_object: false,
             memory_limit: None,
             has_read_store: true,
-            readers: None,
+            has_readers: false,
             pace: Duration::ZERO,
             unix_time: Duration::ZERO,
             coordinators: Vec::new(),
