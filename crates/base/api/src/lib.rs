@@ -47,7 +47,8 @@ pub use status::{
 pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles,
-    ImportedRule, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
+    ImportedRule, ImportsSaved, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk,
+    disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

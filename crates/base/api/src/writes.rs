@@ -127,6 +127,15 @@ pub struct FileSpan {
     pub last: u32,
 }
 
+/// How far the rows of imports are safe from a fault of the store. Both numbers are 0 if the log has a copy of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImportsSaved {
+    /// The log's last position.
+    pub logged: u64,
+    /// The last position that checkpoints hold.
+    pub saved: u64,
+}
+
 /// The longest [`MarkReason`].
 pub const REASON_BYTES_MAX: usize = 500;
 

@@ -174,6 +174,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/sources"
         | "GET /v1/imports/spans"
         | "GET /v1/log/end"
+        | "GET /v1/imports/saved"
         | "POST /v1/pins"
         | "DELETE /v1/pins/{pin}"
         | "GET /v1/admin/indexes"

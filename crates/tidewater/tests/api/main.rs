@@ -60,6 +60,7 @@ mod shared_budgets;
 mod sizing;
 mod sources;
 mod spans;
+mod store_only;
 mod surges;
 mod trimming;
 mod verify;

@@ -250,7 +250,7 @@ async fn a_file_whose_ids_were_closed_brings_back_what_a_skip_has_lost() {
 async fn import_again_after_a_skip(closes_ids: bool) {
     let settings = tempfile::NamedTempFile::new().unwrap();
     fs::write(&settings, "[gateway]\nimports_in_store_only = true").unwrap();
-    let options = ["--workers=1", "--checkpoint-interval=1h", "--config", settings.path().to_str().unwrap()];
+    let options = ["--workers=1", "--checkpoint-interval=100ms", "--config", settings.path().to_str().unwrap()];
     let mut cluster = start(&options).await;
     write(&cluster, "monday", ",1,2,10\n,3,4,10\n");
     assert_imported(&cluster, &["monday"]);

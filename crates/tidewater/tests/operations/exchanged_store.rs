@@ -86,8 +86,10 @@ async fn a_server_that_is_exchanged_once_never_vouches_for_the_others_object() {
     assert_never_mixed(servers(), 1).await;
 }
 
+/// Each answer is that of a store which stays. So nothing is acknowledged on these votes alone: the log has a copy of a
+/// chunk, or else its import waits for a checkpoint.
 #[tokio::test]
 #[should_panic = "vouches for the other's chunk"]
-async fn open_bug_a_server_that_is_exchanged_and_put_back_vouches_for_the_others_object() {
+async fn limit_a_server_that_is_exchanged_and_put_back_vouches_for_the_others_object() {
     assert_never_mixed(servers(), 2).await;
 }

@@ -17,10 +17,10 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, Advance, Advanced, AlertPlace, BINARY, BatchAcknowledgement, Closing, Community,
     Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
-    IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, Interest, LogEnd, Marked, MigrationCap,
-    Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds,
-    Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp,
-    Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved, Interest, LogEnd, Marked,
+    MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
+    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
+    Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
 
@@ -28,6 +28,7 @@ use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
 use crate::{Alerts, Credentials, Download, Error, Log, Pin};
 
+const CHECKPOINT_POLL: Duration = Duration::from_millis(250);
 /// A chunk is tens of megabytes, which go to the store and back.
 const CHUNK_LIMIT: Duration = Duration::from_secs(120);
 
@@ -131,6 +132,20 @@ impl Client {
         let beginning = ImportBeginning { sources, rows, latest };
         let answer: Acknowledgement = self.session.post_json("/v1/imports/begin", &beginning, ANSWER_LIMIT).await?;
         Ok(answer.position)
+    }
+
+    /// Returns once all imports so far are durable: at once, or with `imports_in_store_only` when checkpoints hold them.
+    pub async fn await_saved_imports(&self) -> Result<(), Error> {
+        let ask = async || -> Result<ImportsSaved, Error> {
+            let path = "/v1/imports/saved";
+            self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
+        };
+        let ImportsSaved { logged, mut saved } = ask().await?;
+        while saved < logged {
+            tokio::time::sleep(CHECKPOINT_POLL).await;
+            saved = ask().await?.saved;
+        }
+        Ok(())
     }
 
     pub(crate) async fn end_import(&self, import: Position) -> Result<Acknowledgement, Error> {

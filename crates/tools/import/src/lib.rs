@@ -191,7 +191,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let options = Options { equal_rows, rejects: rejects.clone(), too_old, not_streamed, bulk, reindex };
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
     let Report { counts, position, rechecked, fields_left_out } =
-        Session::new(client, options, known, wanted).run().await?;
+        Session::new(client.clone(), options, known, wanted).run().await?;
+    client.await_saved_imports().await.context("no checkpoint holds the rows yet; run this again")?;
     for file in &mut files {
         rechecked.get(file.path()).into_iter().for_each(|again| file.clone_from(again));
     }

@@ -7,13 +7,14 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles};
+use tidewater_api::{Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved};
 use tidewater_model::{Import, KnownFile, SourceChange, Time, Window};
+use tidewater_protocol::control::ControlState;
 use tidewater_protocol::sources::{Intent, Sources};
 use utoipa::IntoParams;
 
 use super::sources::change_source;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload};
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
@@ -60,6 +61,26 @@ pub async fn end(
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let ImportEnd { import } = body.json(&headers).await?;
     Ok(Json(Acknowledgement { position: writes.end_import(&caller, import).await? }))
+}
+
+/// See how far imports are saved
+///
+/// With `imports_in_store_only`, a logged chunk has one copy, which no worker may have read yet. An import is then durable
+/// only once `saved` has reached the `logged` that it was told after its end. `tidewater import` waits for that.
+#[utoipa::path(get, path = "/v1/imports/saved", tag = "Writes",
+    responses((status = OK, description = "As this gateway knows it", body = ImportsSaved)),
+)]
+pub async fn saved(
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+) -> Result<Json<ImportsSaved>, Refusal> {
+    if !writes.imports_in_store_only {
+        return Ok(Json(ImportsSaved::default()));
+    }
+    cluster.ensure_running()?;
+    let writer = cluster.writer(START_WAIT).await?;
+    let logged = writer.witnessed_ends().await?.updates.until;
+    Ok(Json(ImportsSaved { logged, saved: writer.control().read(ControlState::carried_cutoff) }))
 }
 
 /// How much of the log an answer must reflect.

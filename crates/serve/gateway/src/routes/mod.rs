@@ -104,6 +104,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(writes::log_chunk))
         .routes(routes!(imports::begin))
         .routes(routes!(imports::end))
+        .routes(routes!(imports::saved))
         .routes(routes!(imports::spans))
         .routes(routes!(imports::files))
         .routes(routes!(indexes::store, indexes::segment))

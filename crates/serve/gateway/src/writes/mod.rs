@@ -204,7 +204,7 @@ pub struct Writes {
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
     is_marker_refused: AtomicBool,
-    imports_in_store_only: bool,
+    pub imports_in_store_only: bool,
     import_shape: GraphShape,
 }
 
