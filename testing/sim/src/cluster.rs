@@ -264,12 +264,19 @@ impl Cluster {
         let listed = self.coordinators().into_iter().filter(|_| are_coordinators_told);
         let coordinators = listed.map(|node| self::address(node, 0).to_string()).collect();
         let site = Site { coordinators, store: String::new() };
-        let coordinator = Coordinator::new(host.clone(), config.clone());
+        let coordinator = Coordinator::new(host.clone(), config.clone()).accepting_loss(self.is_loss_accepted());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
             let Err(error) = coordinator.at_site(site).run().await;
             tracing::error!("a coordinator has stopped: {error}");
         });
+    }
+
+    /// The operator's word is given only while most disks are lost, so that no lesser fault can depend on it.
+    fn is_loss_accepted(&self) -> bool {
+        let coordinators = self.coordinators();
+        let lost = coordinators.iter().filter(|&&node| !self.node(node).witness_disk.has_anchors()).count();
+        self.setup.lock().accepts_lost_disks && lost > coordinators.len() / 2
     }
 
     fn boot_gateway(self: &Arc<Self>, number: usize, process: &Process, host: Host) {

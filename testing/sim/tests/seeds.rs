@@ -525,7 +525,7 @@ fn logs_that_went_back_while_all_was_down_are_refused_and_nothing_is_collected()
 }
 
 #[test]
-fn a_cluster_whose_workers_remember_starts_without_its_store() {
+fn a_cluster_that_starts_without_its_store_goes_on_once_that_is_back() {
     passes(Scenario::RememberingStart, 20, &["comparisons with the store put off"]);
 }
 
@@ -579,6 +579,16 @@ fn a_start_waits_for_a_majority_of_witnesses_and_then_notices_a_lost_write() {
 #[test]
 fn a_witness_on_an_empty_disk_catches_up_before_it_votes() {
     passes(Scenario::EmptyWitness, 10, &[]);
+}
+
+#[test]
+fn witnesses_of_which_most_have_lost_their_disks_wait_for_an_operator() {
+    passes(Scenario::ForgetfulWitnesses, 10, &[]);
+}
+
+#[test]
+fn logs_that_a_rebuild_has_replaced_acknowledge_nothing_at_a_start_without_the_store() {
+    passes(Scenario::UnseenRebuild, 10, &[]);
 }
 
 #[test]

@@ -547,6 +547,20 @@ pub const BUGS: &[Bug] = &[
         replace: "is_majority || is_remembered || self.others > 0",
     },
     Bug {
+        name: "Witnesses that have all lost their disks go by the store",
+        caught_in: "forgetful-witnesses",
+        file: "crates/serve/coordinator/src/witness/forgetting.rs",
+        find: "voters <= 1 ||",
+        replace: "voters <= 1 || has_store_anchors ||",
+    },
+    Bug {
+        name: "A starting witness votes before it has seen the store",
+        caught_in: "unseen-rebuild",
+        file: "crates/serve/coordinator/src/witness/mod.rs",
+        find: "self.has_looked_for_replacement && !self.is_replaced",
+        replace: "!self.is_replaced",
+    },
+    Bug {
         name: "A starting witness ignores the anchors in the store",
         caught_in: "changed-witnesses",
         file: "crates/serve/coordinator/src/witness/catch_up.rs",

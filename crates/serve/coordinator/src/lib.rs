@@ -49,7 +49,7 @@ use tidewater_host::{Address, Host, LogError, Service, Watched, race};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Record, Time};
 use tidewater_protocol::control::{
-    Configuration, ControlRecord, ControlState, Declaration, REPLICAS_MAX, Role, Start, Supervision,
+    Configuration, ControlRecord, ControlState, Declaration, REPLICAS_MAX, Role, SettingsConflict, Start, Supervision,
 };
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::ControlError;
@@ -114,6 +114,8 @@ pub struct CoordinatorConfig {
 pub enum CoordinatorError {
     #[error(transparent)]
     Control(#[from] ControlError),
+    #[error(transparent)]
+    Settings(#[from] SettingsConflict),
     #[error("this cluster was created with {}, and cannot be restarted with {}", describe(*.logged), describe(*.configured))]
     WindowChanged { logged: Option<Time>, configured: Option<Time> },
     #[error(
@@ -224,6 +226,14 @@ impl Coordinator {
     /// The same coordinator, with what its settings say of the dates of calls.
     pub fn with_dates(self, dates: DateSettings) -> Self {
         Self { dates, ..self }
+    }
+
+    /// The same coordinator, with an operator's word that the logs count as they are if most witnesses have lost their disks.
+    pub fn accepting_loss(self, accepts_loss: bool) -> Self {
+        if accepts_loss {
+            self.state.witness().accept_loss();
+        }
+        self
     }
 
     /// What to serve at the coordinator's address.

@@ -176,6 +176,8 @@ pub(crate) mod witness_catch_up {
     pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(1);
     /// How long the last coordinators are waited for, if enough others answer. One that is just starting may know more.
     pub(crate) const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+    /// How long a witness with an empty disk waits for another to sync its own, before it calls for an operator.
+    pub(crate) const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
     /// How long the store is waited for, if enough coordinators answer.
     pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(2);
     pub(crate) const STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -232,6 +234,14 @@ pub(crate) mod witness_scrubbing {
     pub(crate) const PAUSE_MIN: Duration = Duration::from_secs(10);
     pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(3600);
     pub(crate) const PATCH_BYTES: usize = 4 << 20;
+}
+
+pub(crate) mod settings {
+    use super::Duration;
+
+    /// Coordinators that are started together have logged their settings within this time.
+    pub(crate) const START_PATIENCE: Duration = Duration::from_secs(5);
+    pub(crate) const REMINDER_PAUSE: Duration = Duration::from_secs(20);
 }
 
 pub(crate) mod witness {

@@ -3,9 +3,10 @@
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
 use tidewater_model::Until;
-use tidewater_protocol::control::{ControlState, Start, Supervision, WindowEnd};
+use tidewater_protocol::control::{ControlState, SettingsConflict, Start, Supervision, WindowEnd};
 
 use crate::CoordinatorError;
+use crate::limits::settings::{REMINDER_PAUSE, START_PATIENCE};
 
 /// The settings by which a coordinator decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +69,11 @@ pub(crate) async fn ask_for(control: &Control, own: &Start, dates: DateSettings)
     while let Some(record) = control.read(|state| state.due_start(own)) {
         check_window(control, own)?;
         check_replicas(control, own)?;
-        control.propose(&record).await?;
+        if control.read(|state| state.conflict_of(own).is_some()) {
+            await_same_settings(control, own).await?;
+        } else {
+            control.propose(&record).await?;
+        }
     }
     if !control.read(|state| state.has_settings_of(own)) {
         tracing::info!(
@@ -76,6 +81,21 @@ pub(crate) async fn ask_for(control: &Control, own: &Start, dates: DateSettings)
         );
     }
     Ok(())
+}
+
+/// Waits for the start that decides the cluster's settings after an upgrade, and fails if that has others.
+async fn await_same_settings(control: &Control, own: &Start) -> Result<(), CoordinatorError> {
+    let mut patience = START_PATIENCE;
+    loop {
+        let agreeing = control.until(|state| state.conflict_of(own).is_none().then_some(()));
+        control.host().runtime.within(patience, agreeing).await.transpose()?;
+        match control.read(|state| state.conflict_of(own)) {
+            None => return Ok(()),
+            Some(conflict @ SettingsConflict::Awaits(_)) => tracing::error!("{conflict}"),
+            Some(conflict) => return Err(conflict.into()),
+        }
+        patience = REMINDER_PAUSE.min(patience * 2);
+    }
 }
 
 /// Says what becomes of settings that ask for nothing.

@@ -5,9 +5,9 @@
 
 use bytes::Bytes;
 use tidewater_host::{Store, StoreError};
-use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::site::Site;
+use tidewater_protocol::site::{SITE_MARKS, Site};
 use tidewater_protocol::store::Voters;
 
 use crate::control::Control;
@@ -102,6 +102,18 @@ async fn await_admission(control: &Control, is_own: impl Fn(&Site) -> bool) -> R
         }
         host.runtime.sleep(RETRY_PAUSE).await;
     }
+}
+
+/// Whether this is the store that the cluster has used, and not a blank one or a share that is not mounted.
+///
+/// Until the first checkpoint, the store may have only the mark of an earlier site or cluster. One that no site names has none.
+pub async fn is_store_in_use(store: &dyn Store, state: &ControlState) -> Result<bool, StoreError> {
+    let (voters, site) = (Voters::of(state), state.site().filter(|site| !site.store.is_empty()));
+    let Some(site) = site else {
+        return Ok(voters.checkpoint_keys.is_empty() || has_trace_of_cluster(store, &voters).await?);
+    };
+    let has_any_mark = async || Ok(!store.list(SITE_MARKS).await?.is_empty() || !store.list(MARKS).await?.is_empty());
+    Ok(has_trace(store, site, &voters).await? || (voters.checkpoint_keys.is_empty() && has_any_mark().await?))
 }
 
 /// Whether the cluster's site has used this store, or the cluster itself.

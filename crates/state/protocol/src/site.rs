@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
 use tidewater_model::hash::checksum;
 
+/// The folder of the store that has every site's [mark](Site::mark_key).
+pub const SITE_MARKS: &str = "sites";
+
 /// Where a node's settings say that the rest of its cluster is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
@@ -17,7 +20,7 @@ impl Site {
     /// The object that says of a store that it is this site's.
     pub fn mark_key(&self) -> String {
         let site = format!("{}\n{}", self.coordinators.join("\n"), self.store);
-        format!("sites/{:016x}", checksum(0, site.as_bytes()))
+        format!("{SITE_MARKS}/{:016x}", checksum(0, site.as_bytes()))
     }
 
     /// The coordinators' addresses, without the notes on where each is valid.

@@ -36,9 +36,15 @@ pub struct Arguments {
     /// The country by which the source of a search is read [default: the gateways', in the settings file]
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
     region: Option<settings::Written<Numbering>>,
+    /// If most coordinators have lost their disks, take the logs as they are, though they may lack acknowledged writes
+    ///
+    /// Give it for one start only. It is needed for a return to a cold copy that lacks the coordinators' folders.
+    #[arg(long)]
+    accept_loss: bool,
 }
 
-pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, catalog: &Catalog) -> Result<()> {
+pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
+    let Arguments { common, coordinator, engine, region, accept_loss } = arguments;
     let stop = stop_requested()?;
     let gateway = settings::Gateway { region, ..settings::Gateway::default() };
     let settings = common.resolve(Settings { coordinator, engine, gateway, ..Settings::default() })?;
@@ -80,7 +86,7 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
         until: settings.engine.until.as_ref().map(|until| until.0),
         take_old_calls: settings.engine.take_old_calls.unwrap_or(false),
     };
-    let coordinator = Coordinator::new(host.clone(), config).with_dates(dates);
+    let coordinator = Coordinator::new(host.clone(), config).with_dates(dates).accepting_loss(accept_loss);
     let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
     let vitals = coordinator.vitals();
     let coordinating = async {

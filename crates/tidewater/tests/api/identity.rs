@@ -4,6 +4,7 @@ use std::fs;
 
 use tidewater_client::Error;
 use tidewater_harness::Process;
+use tidewater_protocol::control::{ControlRecord, ControlState};
 
 use super::*;
 
@@ -80,4 +81,27 @@ async fn logs_that_went_back_are_refused_until_the_store_and_the_workers_disks_g
     disks.iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
     cluster.resume(&options);
     assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [1]);
+}
+
+#[tokio::test]
+async fn up_needs_an_operators_word_once_most_coordinators_have_lost_their_folders() {
+    let options = ["--workers", "1"];
+    let mut cluster = start(&options).await;
+    let disks = [0, 1, 2].map(|number| cluster.node(&format!("coordinator-{number}")).dir);
+    let control = crate::halts::log(&cluster, "control");
+    let mut reader = control.read_after(0);
+    let mut state = ControlState::default();
+    while state.enrolled_witnesses().len() < disks.len() {
+        let entry = reader.next().await.unwrap();
+        state.apply(entry.position, ControlRecord::of_entry(&entry).unwrap());
+    }
+    apply(&cluster, "a", &[insert(1, 2, 1, 50)]).await;
+    assert!(cluster.supervisor().stop().success());
+
+    disks[..2].iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+    let mut refused = cluster.attempt(&options);
+    assert!(!refused.wait().success() && refused.output().contains("with --accept-loss"), "{}", refused.output());
+    cluster.resume(&["--workers", "1", "--accept-loss"]);
+    apply(&cluster, "b", &[insert(3, 4, 1, 50)]).await;
+    assert_eq!(edges(&cluster).await.len(), 2);
 }

@@ -60,6 +60,7 @@ async fn coordinators_give_their_records_over_the_network_and_then_vote_for_the_
 
     // Whatever the old logs acknowledged now would be missing from the new ones.
     // Their seals go with the old records once the coordinators have run on the new logs, and then only the store knows.
+    // A start on the old logs must not cost the new ones their witnesses' disks.
     copy(&newest, &log.join("updates"));
     for batch in [2, 3] {
         let nodes = start(&log);

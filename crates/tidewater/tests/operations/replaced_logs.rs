@@ -104,9 +104,26 @@ async fn what_the_store_has_told_a_coordinator_outlasts_the_store_and_a_restart(
 }
 
 #[tokio::test]
+async fn a_coordinator_that_only_the_store_can_tell_of_a_rebuild_waits_for_that_store() {
+    let old = Copied::new().await;
+    old.rename("log", "away");
+    succeed(&mut old.rebuild(&[]));
+    old.rename("away", "log");
+    old.rename("store", "unmounted");
+    let nodes = old.start_writing();
+    await_output(&nodes[0], "votes only once it has seen the cluster's store");
+    old.assert_acknowledges_nothing().await;
+
+    old.rename("unmounted", "store");
+    await_output(&nodes[0], REPLACED);
+    old.assert_acknowledges_nothing().await;
+}
+
+#[tokio::test]
 async fn a_running_coordinator_is_asked_and_sealed_though_a_copy_of_its_disk_is_given() {
     let old = Copied::new().await;
-    let _nodes = old.start_writing_with("--store=unmounted");
+    copy(&old.path("store"), &old.path("stale"));
+    let _nodes = old.start_writing_with("--store=stale");
     write(&old.site.client(), 1).await;
     assert_refused(&mut old.rebuild(&[]), "have taken updates meanwhile");
     write(&old.site.client(), 2).await;

@@ -29,12 +29,14 @@ struct ByHand {
     listed: [u16; 2],
     /// The folder with the logs, the store and the nodes' disks.
     home: PathBuf,
+    /// Whether coordinators are started with `--accept-loss`.
+    accepts_loss: bool,
 }
 
 impl ByHand {
     fn new() -> Self {
         let site = Site::new("");
-        Self { home: site.folder.path().join("home"), listed: [0, 1], site }
+        Self { home: site.folder.path().join("home"), listed: [0, 1], accepts_loss: false, site }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -53,7 +55,9 @@ impl ByHand {
 
     fn coordinator(&self, number: u16) -> Process {
         let (address, dir) = (self.coordinator_address(number), self.path(&format!("disks/coordinator-{number}")));
-        self.start(&["coordinator", "--listen", &address, "--dir", dir.to_str().unwrap(), "--failure-timeout", "3m"])
+        let arguments =
+            ["coordinator", "--listen", &address, "--dir", dir.to_str().unwrap(), "--failure-timeout", "3m"];
+        self.start(&Vec::from_iter(arguments.into_iter().chain(self.accepts_loss.then_some("--accept-loss"))))
     }
 
     fn gateway(&self, number: u16) -> Process {
@@ -182,7 +186,6 @@ async fn a_lost_write_is_missed_though_the_store_goes_back_too_and_the_worker_lo
     extend_and_check(&cluster.site.client(), 0).await;
     drop(nodes);
     let go_back = cluster.save(&["log", "store"]);
-    cluster.break_anchors();
     let nodes = cluster.start_all();
     let position = cluster.must_flag(0, 100).await;
     drop(nodes);
@@ -261,32 +264,33 @@ async fn an_order_is_acknowledged_only_once_it_is_anchored() {
     cluster.await_health("too few coordinators").await;
 }
 
-/// What is left is also a sound cluster that stopped before the write.
 #[tokio::test]
-#[should_panic(expected = "the lost write's position")]
-async fn open_bug_a_write_that_the_logs_the_store_and_every_witness_have_lost_is_not_missed() {
-    let cluster = ByHand::new();
+async fn logs_whose_witnesses_have_all_lost_their_disks_go_on_only_at_an_operators_word() {
+    let mut cluster = ByHand::new();
     let nodes = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
     drop(nodes);
-    let go_back = cluster.save(&["log", "store"]);
-    let nodes = cluster.start_all();
-    let lost = cluster.must_flag(0, 100).await;
+    let nodes = {
+        let go_back = cluster.save(&["log", "store"]);
+        let nodes = cluster.start_all();
+        cluster.must_flag(0, 100).await;
+        drop(nodes);
+        go_back();
+        fs::remove_dir_all(cluster.path("disks")).unwrap();
+        cluster.start_all()
+    };
+    cluster.await_health("once with --accept-loss").await;
+    cluster.assert_refuses_writes(0).await;
     drop(nodes);
 
-    go_back();
-    fs::remove_dir_all(cluster.path("disks")).unwrap();
+    cluster.accepts_loss = true;
     let _nodes = cluster.start_all();
-    let status = cluster.site.client().status(Wanted::LATEST).await.unwrap();
-    if status.value.health.state != tidewater_client::State::Halted {
-        cluster.must_flag(0, 101).await;
-        panic!("the cluster goes on from before the lost write's position {lost}");
-    }
+    extend_and_check(&cluster.site.client(), 1).await;
 }
 
 #[tokio::test]
 async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice() {
-    let cluster = ByHand::new();
+    let cluster = ByHand { accepts_loss: true, ..ByHand::new() };
     let nodes = cluster.start_all();
     let mut shown = cluster.superstep_after_pins(1).await;
     drop(nodes);

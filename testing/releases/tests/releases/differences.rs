@@ -143,7 +143,7 @@ async fn a_faulty_release_on_a_shadow_harms_nobody_and_cannot_be_promoted() {
 /// See journal/bugs/wrong-replica-is-served-until-the-next-comparison.md.
 #[tokio::test]
 #[should_panic = "a wrong result was served"]
-async fn open_bug_a_wrong_replica_is_served_while_the_other_is_silent() {
+async fn limit_a_wrong_replica_is_served_while_the_other_is_silent() {
     let cluster = start(2).await;
     let client = cluster.client();
     set_faulty(&cluster, 1, true);

@@ -43,6 +43,8 @@ const EXCUSES: &[(&str, &str)] = &[
     ("has seen that its store is empty", "new clusters that waited for the store"),
     ("have yet to be compared with the store", "comparisons with the store put off"),
     ("waits for more witnesses", "witnesses that waited for others"),
+    ("most coordinators have lost their disks", "witnesses that called for an operator"),
+    ("votes only once it has seen the cluster's store", "witnesses that waited for the store"),
     ("this coordinator's disk is damaged", "witnesses' disks set aside"),
     ("too few workers are left to hold the graph", "replicas that waited for workers"),
     ("could not collect old imports", "collections of imports put off"),
@@ -58,6 +60,8 @@ const CAUSES: &[(&str, &[&str])] = &[
     (FOREIGN_STORE, &[DAMAGED_CHECKPOINTS, PRIVATE_STORE]),
     ("this coordinator's disk is damaged", &[DAMAGED_WITNESSES]),
     ("waits for more witnesses", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
+    ("most coordinators have lost their disks", &[HINDERED_COORDINATORS]),
+    ("votes only once it has seen the cluster's store", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
     ("nothing is trimmed or collected", &[FAILED_STORE_REQUESTS, HINDERED_COORDINATORS]),
 ];
 

@@ -205,6 +205,7 @@ fn setup() -> Setup {
         has_spans: false,
         coordinators: 2,
         are_coordinators_told: true,
+        accepts_lost_disks: true,
         replicas: 1,
         is_replicated: false,
         workers: 3,

@@ -180,7 +180,7 @@ pub enum Scenario {
     EmptyGraph,
     /// Logs that went back while all was down are refused, on the word of the store or of the coordinators' disks
     RolledBackLogs,
-    /// A cluster whose coordinators remember how far it had got starts without its store
+    /// A cluster that starts without its store takes no write until that is back
     RememberingStart,
     /// No write is taken into an update log that has lost records
     ShortUpdateLog,
@@ -220,6 +220,10 @@ pub enum Scenario {
     NoWitness,
     /// A witness that has lost its disk makes no majority with one that missed a lost write
     EmptyWitness,
+    /// Once most witnesses have lost their disks, nothing is acknowledged until an operator accepts that
+    ForgetfulWitnesses,
+    /// Witnesses that start without the store acknowledge nothing, since it may say that their logs were replaced
+    UnseenRebuild,
     /// Coordinators can be added or moved, and a loss at that moment is noticed
     ChangedWitnesses,
     /// The loss of a write is noticed by coordinators that never stopped

@@ -133,6 +133,8 @@ impl Scenario {
             Self::FewAnchors => witnesses::few_anchors(load).boxed_local(),
             Self::NoWitness => witnesses::no_witness(load).boxed_local(),
             Self::EmptyWitness => witnesses::empty_witness(load).boxed_local(),
+            Self::ForgetfulWitnesses => witnesses::forgetful_witnesses(load).boxed_local(),
+            Self::UnseenRebuild => witnesses::unseen_rebuild(load).boxed_local(),
             Self::FewerWitnesses => witnesses::fewer_witnesses(load).boxed_local(),
             Self::ChangedWitnesses => witnesses::changed_witnesses(load).boxed_local(),
             Self::LossWithoutStart => witnesses::loss_without_start(load).boxed_local(),

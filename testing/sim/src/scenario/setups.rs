@@ -136,7 +136,9 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
-            Self::EmptyWitness | Self::ChangedWitnesses | Self::LossWithoutStart => settings.trim_after = None,
+            Self::EmptyWitness | Self::ForgetfulWitnesses | Self::ChangedWitnesses | Self::LossWithoutStart => {
+                settings.trim_after = None
+            }
             Self::LostWriteWithoutStore
             | Self::ShortRollbackWithoutStore
             | Self::AbsentWitnesses
@@ -268,7 +270,7 @@ impl Scenario {
         use Scenario::*;
         let storms = [Storm, ReplicatedStorm, StormSuspicion, StormConverging, ImportStorm];
         let losses = [RolledBackLogs, LostYoungWrite, FilledPlace, LostWriteWithoutStore, ShortRollbackWithoutStore];
-        let witnesses = [AbsentWitnesses, EmptyWitness, NoWitness, FewAnchors];
+        let witnesses = [AbsentWitnesses, EmptyWitness, ForgetfulWitnesses, UnseenRebuild, NoWitness, FewAnchors];
         let late_losses = [LateWitness, LateWitnessOfBoth, LateStore, RememberingGateway];
         storms.iter().chain(&losses).chain(&witnesses).chain(&late_losses).any(|&scenario| scenario == self)
     }

@@ -12,6 +12,7 @@ use tidewater_host::{
     KeptRecords, LogError, LogName, MemoryWitnessDisk, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord,
 };
 use tidewater_model::Position;
+use tidewater_protocol::anchor::Anchors;
 
 use super::World;
 use super::observer::{attributing_to, copy_for_record};
@@ -30,6 +31,12 @@ pub(crate) struct SimDisk {
 }
 
 impl SimDisk {
+    pub(crate) fn has_anchors(&self) -> bool {
+        let summary = self.contents.summary().now_or_never().and_then(Result::ok);
+        let anchors = summary.and_then(|summary| Anchors::of_note(&summary.note));
+        !self.is_damaged.load(Ordering::Relaxed) && anchors.is_some_and(|anchors| anchors.is_significant())
+    }
+
     pub(crate) fn empty(&self) {
         self.contents.replace_with(MemoryWitnessDisk::default());
     }

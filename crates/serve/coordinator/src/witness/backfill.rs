@@ -205,6 +205,7 @@ mod tests {
     async fn run(host: &Host, anchor: RecordId, is_stopped: impl Fn(&Known) -> bool) {
         let (control, witness) = (&Control::connect(host).await.unwrap(), &Witness::new(1, "a".into()));
         witness.read_disk(control).await;
+        witness.look_for_replacement(control).await;
         let ranges = PerLog { updates: LogRange::of(anchor), control: LogRange::empty(0) };
         witness.known.update(|known| known.require(ranges, "b"));
         let follow = |log| Follower { witness, control, log }.run();

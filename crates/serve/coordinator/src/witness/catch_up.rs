@@ -82,8 +82,15 @@ impl Witness {
             self.read_store(control, &store).await;
             std::future::pending().await
         };
-        race(reading_store, self.ask_coordinators(control, has_memory, &store)).await?;
-        self.hear_former_witnesses(control).await;
+        let asking = async {
+            self.ask_coordinators(control, has_memory, &store).await?;
+            self.hear_former_witnesses(control).await;
+            if !has_memory {
+                self.await_memory(control, || store.with(|answer| *answer == Some(StoreAnswer::Anchored))).await;
+            }
+            Ok::<_, ControlError>(())
+        };
+        race(reading_store, asking).await?;
         if self.has_lost_control_log() { std::future::pending().await } else { Ok(()) }
     }
 
@@ -192,6 +199,7 @@ mod tests {
 
     use async_trait::async_trait;
     use bytes::Bytes;
+    use itertools::Itertools;
     use tidewater_host::{MemoryCluster, Service};
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::messages::ToCoordinator;
@@ -288,7 +296,32 @@ mod tests {
         assert!(!catches_up("ab", "ab", true, &[], false));
         assert!(catches_up("ab", "ab", true, &[], true));
         assert!(catches_up("ab", "a", true, &[], false), "the other has never voted");
-        assert!(catches_up("ab", "ab", false, &[('b', false)], false), "nobody is left to wait for");
+    }
+
+    #[test]
+    fn a_witness_without_its_disk_catches_up_only_if_every_majority_had_one_that_remembers() {
+        for (count, has_store) in (2..=5).cartesian_product([false, true]) {
+            let listed = &"abcde"[..count];
+            for kept in listed[1..].chars().powerset() {
+                let others = Vec::from_iter(listed[1..].chars().map(|name| (name, kept.contains(&name))));
+                // The store is a witness if their number is even.
+                let (witnesses, remembering) = (count | 1, kept.len() + usize::from(has_store && count % 2 == 0));
+                let may_forget_a_write = witnesses - remembering > witnesses / 2;
+                let outcome = catches_up(listed, listed, false, &others, has_store);
+                assert_eq!(outcome, !may_forget_a_write, "{others:?}, and the store: {has_store}");
+            }
+        }
+        assert!(catches_up("a", "a", false, &[], true), "one lost machine needs no operator");
+    }
+
+    #[test]
+    fn other_addresses_do_not_make_up_for_lost_disks() {
+        assert!(!catches_up("cxy abc", "cxy", false, &[('b', false), ('c', true)], true));
+        assert!(!catches_up("xyz abc", "xyz", false, &[('b', false), ('c', false)], true));
+        assert!(catches_up("bcx abc", "bcx", false, &[('b', true), ('c', true)], true), "one was replaced");
+        assert!(catches_up("xyz abc", "xyz", false, &[('b', true), ('c', true)], true), "their disks have moved");
+        let still_running = [('b', false), ('c', false), ('x', true), ('y', true)];
+        assert!(catches_up("xyz abc", "xyz", false, &still_running, true));
     }
 
     #[test]

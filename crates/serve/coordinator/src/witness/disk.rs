@@ -32,6 +32,11 @@ impl Witness {
             }
         };
         let binding = found.filter(|anchors| control.read(|state| anchors.binds(state)));
+        // The disk may be that of the cluster which has replaced these logs, and that still needs it.
+        if found.is_some_and(|anchors| anchors.cluster.is_some() && !control.read(|state| anchors.is_of_cluster(state)))
+        {
+            self.await_current_logs(control).await;
+        }
         while binding.is_none()
             && !is_empty
             && let Err(error) = host.witness.reset().await
@@ -54,7 +59,7 @@ impl Witness {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
             };
             let is_due = |known: &Known| {
-                known.is_sound() && !known.is_replaced && LogName::BOTH.iter().any(|&log| has_news(known, log))
+                known.is_sound() && known.is_current() && LogName::BOTH.iter().any(|&log| has_news(known, log))
             };
             let ends = self
                 .known

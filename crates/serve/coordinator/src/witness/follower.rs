@@ -376,7 +376,7 @@ impl Follower<'_> {
 /// What to say of a control log that lacks something.
 pub(super) const ADVICE: &str = "it was wiped or rolled back, or `log` names an old copy. Put the newer logs back and \
     restart every node, run `tidewater rebuild`, or restore a backup. To go back to a cold copy, put back its store too, \
-    and empty every coordinator's `dir`";
+    empty every coordinator's `dir` that is not part of it, and start those once with --accept-loss";
 
 #[cfg(test)]
 mod tests {

@@ -8,6 +8,7 @@ mod catch_up;
 mod chain;
 pub(crate) mod disk;
 mod follower;
+mod forgetting;
 mod handover;
 mod last_writes;
 pub(crate) mod release_0_1;
@@ -19,6 +20,7 @@ mod trimming;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 
 use futures::future::select_all;
 use futures::{FutureExt, TryFutureExt};
@@ -41,6 +43,7 @@ use crate::limits::witness::VOTE_LIMIT;
 pub(crate) struct Witness {
     id: u64,
     address: Address,
+    accepts_loss: AtomicBool,
     known: Watched<Known>,
 }
 
@@ -57,6 +60,10 @@ struct Known {
     is_stuck: bool,
     /// Whether a rebuild has replaced these logs.
     is_replaced: bool,
+    /// Whether it has looked for such a rebuild since it started, where one would have left its word.
+    has_looked_for_replacement: bool,
+    /// Why it will not catch up unless an operator acts.
+    refusal: Option<&'static str>,
     /// How far its anchors in the store reach, and how far votes are waiting for them to.
     in_store: PerLog<Position>,
     wanted_in_store: PerLog<Position>,
@@ -92,6 +99,11 @@ enum Trust {
 impl Known {
     fn is_sound(&self) -> bool {
         LogName::BOTH.iter().all(|&log| self.logs[log].trust == Trust::Sound)
+    }
+
+    /// Whether no rebuild has replaced these logs.
+    fn is_current(&self) -> bool {
+        self.has_looked_for_replacement && !self.is_replaced
     }
 
     fn loss(&self, log: LogName) -> Option<&String> {
@@ -146,7 +158,7 @@ impl Known {
 
 impl Witness {
     pub(crate) fn new(id: u64, address: Address) -> Self {
-        Self { id, address, known: Watched::default() }
+        Self { id, address, accepts_loss: false.into(), known: Watched::default() }
     }
 
     /// Whether both logs are known to hold all that has been anchored.
@@ -182,6 +194,9 @@ impl Witness {
         let logged_loss = control.read(|state| state.lost_writes().halt().map(|halt| halt.reason.clone()));
         if let Some(reason) = logged_loss.filter(|_| motion.ranges.updates.is_some()) {
             return Err(Objection::Halted(reason));
+        }
+        if let Some(refusal) = self.known.with(|known| known.refusal) {
+            return Err(Objection::Halted(refusal.into()));
         }
         if motion.depth == Depth::Store {
             self.known.update(|known| {
@@ -255,7 +270,8 @@ impl Witness {
         remembered: Option<Anchors>,
     ) -> Result<Damaged, ControlError> {
         self.known.update(|known| {
-            *known = Known { remembered, ..Known::default() };
+            let has_looked_for_replacement = known.has_looked_for_replacement && !known.is_replaced;
+            *known = Known { remembered, has_looked_for_replacement, ..Known::default() };
             remembered.inspect(|anchors| known.require(anchors.ranges, follower::THIS_WITNESS));
         });
         let has_memory = self.read_disk(control).await || remembered.is_some();

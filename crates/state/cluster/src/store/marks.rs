@@ -17,7 +17,8 @@ pub fn mark_key(cluster: ClusterId) -> String {
     format!("{MARKS}/{cluster}")
 }
 
-pub(crate) fn adoption_key(cluster: ClusterId) -> String {
+/// The key of the object by which an operator says that this cluster is to use the store from now on.
+pub fn adoption_key(cluster: ClusterId) -> String {
     format!("{}.adopted", mark_key(cluster))
 }
 

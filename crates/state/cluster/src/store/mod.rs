@@ -20,8 +20,8 @@ use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
 use tidewater_protocol::store::{Finding, Search, Vote, Voters, decide, is_tied, without_copies};
 
-pub use self::marks::mark_key;
-pub(crate) use self::marks::{MARKS, adoption_key};
+pub(crate) use self::marks::MARKS;
+pub use self::marks::{adoption_key, mark_key};
 pub use self::missing_objects::{Loss, MissingObjects, read_again};
 use self::voter_source::VoterSource;
 use crate::control::Control;

@@ -67,7 +67,7 @@ pub use self::replica::{Checkpoint, Declaration, Dismissal, Halt, ReplicaState};
 pub use self::retention::Retention;
 pub use self::shadows::{Promotion, Served, Trial, TrialError};
 pub use self::skips::Skips;
-pub use self::starts::{Start, Supervision};
+pub use self::starts::{SettingsConflict, Start, Supervision};
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
 pub use self::terms::Transition;

@@ -58,6 +58,23 @@ impl Start {
     }
 }
 
+/// Why a standby may not make its first start after an upgrade with other settings than the cluster's.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SettingsConflict {
+    #[error(
+        "this coordinator's settings differ from the cluster's, and after an upgrade those of {0} decide, since it was the \
+         active one. Start that with the same settings, or if it is gone for good, take it off `coordinators`"
+    )]
+    Awaits(Address),
+    #[error(
+        "this coordinator's settings differ from the cluster's, and at its first start after an upgrade or a rebuild \
+         nothing tells whether they are edited or out of date. Give it the settings of the other coordinators, or \
+         restart one of those with its settings, and then start it again"
+    )]
+    Differs,
+}
+
 fn checksum_of(value: &impl Serialize) -> u64 {
     let mut bytes = Vec::new();
     append(&mut bytes, value);
@@ -191,6 +208,21 @@ impl ControlState {
         }
         self.starts.supervision.get_or_insert(supervision);
         self.starts.remember(coordinator, checksum);
+    }
+
+    /// Why this start must not be logged, if its settings differ from the cluster's and would count for nothing.
+    ///
+    /// Where a coordinator's last start is not known, nothing tells settings that have been edited from outdated ones.
+    pub fn conflict_of(&self, start: &Start) -> Option<SettingsConflict> {
+        let is_logged = |coordinator: &Address| self.starts.checksums.iter().any(|(other, _)| other == coordinator);
+        let deciding = start.listed().into_iter().find(|it| self.is_stale(start) && !is_logged(it));
+        match deciding {
+            // The earlier release logged only the configuration.
+            Some(_) if self.configured.as_ref() == Some(&start.configuration) => None,
+            Some(coordinator) => Some(SettingsConflict::Awaits(coordinator)),
+            None => ((self.is_stale(start) || self.is_outdated(start)) && !self.has_settings_of(start))
+                .then_some(SettingsConflict::Differs),
+        }
     }
 
     /// Whether this start is to be taken for an unchanged one, since it lists a coordinator that knows better.
@@ -388,11 +420,46 @@ mod tests {
         }
     }
 
+    /// Logs a start as a coordinator does, unless it has a conflict.
+    fn attempt(state: &mut ControlState, start: &Start) -> Option<SettingsConflict> {
+        while let Some(record) = state.due_start(start) {
+            if let Some(conflict) = state.conflict_of(start) {
+                return Some(conflict);
+            }
+            state.apply(state.position + 1, record);
+        }
+        None
+    }
+
     #[test]
-    #[should_panic(expected = "the edit is ignored")]
-    fn open_bug_a_standbys_settings_that_are_edited_at_an_upgrade_count() {
-        let [_, mut upgraded] = rebuilt_and_upgraded();
-        assert_eq!(run(&mut upgraded, &with_replicas('b', 3, "abc")), 3, "the edit is ignored");
+    fn at_an_upgrade_every_start_has_its_settings_in_force_or_is_refused() {
+        let choices = || [1, 2, 3].into_iter();
+        for (order, a, b) in itertools::iproduct!("abc".chars().permutations(3), choices(), choices()) {
+            let [_, mut state] = rebuilt_and_upgraded();
+            let start = |name| with_replicas(name, [a, b, a][name as usize - 'a' as usize], "abc");
+            let mut left = Vec::from_iter(order.iter().copied().map(start));
+            for _ in 0..2 {
+                left.retain(|start| {
+                    let conflict = attempt(&mut state, start);
+                    assert!(conflict.is_some() || state.has_settings_of(start) || state.site.is_none(), "{order:?}");
+                    assert!(conflict.is_some() || state.configured() == Some(&start.configuration), "{order:?}");
+                    conflict.is_some()
+                });
+            }
+            assert_eq!(state.configured().unwrap().replicas, a);
+            assert!(left.iter().all(|it| &*it.coordinator == "b" && a != b), "{order:?} {a} {b}");
+        }
+    }
+
+    #[test]
+    fn a_standby_that_was_refused_starts_once_the_cluster_has_its_settings() {
+        let [_, mut state] = rebuilt_and_upgraded();
+        let edited = |coordinator| start(coordinator, 7, "abc");
+        assert_eq!(attempt(&mut state, &edited("b")), Some(SettingsConflict::Awaits("a".into())));
+        assert_eq!(attempt(&mut state, &start("a", 1, "abc")), None);
+        assert_eq!(attempt(&mut state, &edited("b")), Some(SettingsConflict::Differs));
+        assert_eq!(["a", "b"].map(|coordinator| attempt(&mut state, &edited(coordinator))), [None, None]);
+        assert_eq!(state.supervision().unwrap().workers, 7);
     }
 
     #[test]

@@ -37,10 +37,13 @@ pub struct Arguments {
     /// The new logs, which must be unused: kafka://HOST:PORT,.../PREFIX, or a folder
     #[arg(long, value_name = "LOG", required_unless_present = "dir")]
     into: Option<Written<LogSpec>>,
-    /// Read a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each
+    /// Read a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each. A copy will do, if
+    /// its coordinator has been stopped since before it was made
     #[arg(long, value_name = "DIR")]
     witness: Vec<PathBuf>,
     /// Make do with the witnesses that can be read, though acknowledged updates may then be missing
+    ///
+    /// It is also your word that every other coordinator is stopped. One that runs on out of reach could acknowledge writes.
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]

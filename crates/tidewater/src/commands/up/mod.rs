@@ -88,6 +88,9 @@ pub struct Arguments {
     /// Start an empty --dir from what `tidewater backup` wrote. The backup's settings hold unless others are given
     #[arg(long, value_name = "BACKUP")]
     restore: Option<Written<StoreSpec>>,
+    /// If most coordinators have lost their folders, take the log as it is, though it may lack acknowledged writes
+    #[arg(long)]
+    accept_loss: bool,
     /// A TOML file with further settings for the nodes, such as certificates and tokens
     #[arg(long, env = "TIDEWATER_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
@@ -185,6 +188,10 @@ async fn operate(
             .await
             .map_err(node::site_failure)?;
     }
+    // No rebuild can leave its word in this store without sealing the disks beside it, so an emptied one is the cluster's too.
+    if settings.cluster.store.as_deref() == Some(&StoreSpec::Folder(folder.join(STORE_FOLDER))) {
+        drop(host.store.put(&site.mark_key(), Default::default()).await);
+    }
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup, &settings).await?;
     }
@@ -199,7 +206,7 @@ async fn operate(
     folder.replace_durably(SETTINGS_FILE, format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
     let old_epoch = control.read(ControlState::epoch_number);
-    let planner = Planner::new(folder, &settings, has_zones)?;
+    let planner = Planner::new(folder, &settings, has_zones, arguments.accept_loss)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -47,10 +48,11 @@ pub struct Planner<'a> {
     /// Whether they name a place for snapshots and cases.
     has_past: bool,
     has_zones: bool,
+    accepts_loss: bool,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(folder: &'a Folder, settings: &Settings, has_zones: bool) -> Result<Self> {
+    pub fn new(folder: &'a Folder, settings: &Settings, has_zones: bool, accepts_loss: bool) -> Result<Self> {
         let has_audit_log = settings.gateway.audit.is_some();
         let has_past = settings.gateway.past.is_some();
         Ok(Self {
@@ -60,6 +62,7 @@ impl<'a> Planner<'a> {
             has_audit_log,
             has_past,
             has_zones,
+            accepts_loss,
         })
     }
 
@@ -87,10 +90,15 @@ impl<'a> Planner<'a> {
         let dir = coordinator_dirs(self.folder)[number].clone();
         // Workers only pose as machines here. They have this one's folders, and the same settings.
         let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
-        Node {
-            dir: dir.clone(),
-            ..self.node("coordinator", name, number, flags.into_iter().chain([dir_flag(&dir)]).collect())
-        }
+        let node = self.node("coordinator", name, number, flags.into_iter().chain([dir_flag(&dir)]).collect());
+        // The operator's word is for the disks that are lost now, and not for any that are lost later.
+        let (accepts_loss, launch) = (AtomicBool::new(self.accepts_loss), node.launch);
+        let launch = Box::new(move || {
+            let mut command = launch();
+            command.args(accepts_loss.swap(false, Ordering::Relaxed).then_some("--accept-loss"));
+            command
+        });
+        Node { dir, launch, ..node }
     }
 
     fn gateway(&self, number: usize, address: SocketAddr) -> Node {

@@ -120,7 +120,7 @@ async fn a_gateway_whose_update_log_stands_still_says_nothing_final_on_its_word(
 #[tokio::test]
 async fn a_record_that_was_never_acknowledged_does_not_take_the_place_of_one_in_a_backup() {
     let site = Site::new("[engine]\ncheckpoint_interval = '1h'");
-    let cluster = ByHand { home: site.folder.path().join("home"), listed: [0, 1], site };
+    let cluster = ByHand { home: site.folder.path().join("home"), listed: [0, 1], accepts_loss: false, site };
     let (_nodes, client) = (cluster.start_all(), cluster.site.client());
     extend_and_check(&client, 0).await;
     tidewater_harness::wait_for("the first checkpoint", || cluster.path("store/checkpoints").exists().then_some(()));

@@ -1,5 +1,6 @@
 //! Scenarios in which another record has taken a lost write's place. The cluster must halt, and go on when the loss is accepted.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_cluster::control::Control;
@@ -138,14 +139,15 @@ pub(crate) async fn late_witness(load: &Load, loses_control_log: bool) -> Verdic
     goes_on_only_when_accepted(load, position).await
 }
 
-/// A write is lost, and every coordinator's disk goes back with it. Only the store has its anchor, and no coordinator can
-/// reach that, so the cluster goes on. It halts when the store returns, whatever has come between.
+/// A write is lost, and every coordinator's disk goes back with it. Only the store has its anchor. The coordinators start
+/// beside an old copy of that and then reach none, so the cluster goes on. It halts when the store returns, whatever has come between.
 pub(crate) async fn late_store(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let coordinators = cluster.coordinators();
     unread_write(load).await?;
     world.sleep(A_WHILE).await;
     let disks = Vec::from_iter(coordinators.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
+    let old_store = Arc::new(world.store.copy());
     let position = write_to_lose(cluster).await;
     // The store is a second behind.
     world.sleep(A_WHILE).await;
@@ -155,10 +157,13 @@ pub(crate) async fn late_store(load: &Load) -> Verdict {
         }
         world.updates.tamper(|log| log.truncate(position as usize - 1));
     };
+    // They start only beside some store of the cluster's.
+    crash_all(cluster);
+    world.set_private_store(Some((Parties::nodes(coordinators.clone()), old_store)));
+    restart_all(cluster, Disk::Intact, going_back).await;
+    progress(load, GATEWAYS[0]).await?;
     let going_on = async {
-        crash_all(cluster);
-        restart_all(cluster, Disk::Intact, going_back).await;
-        progress(load, GATEWAYS[0]).await?;
+        world.set_private_store(None);
         match world.rng().u8(..3) {
             0 => {}
             1 => {

@@ -133,14 +133,14 @@ pub(crate) async fn short_rollback(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Everything restarts while the store is dead. The coordinators' disks are enough.
+/// Everything restarts while the store is dead. Writes wait for it, since it may tell of a rebuild, and need no operator.
 pub(crate) async fn remembering_start(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
     let starting = async {
         restart_all(cluster, Disk::Intact, || ()).await;
-        progress(load, GATEWAYS[0]).await
+        refuses_writes(load, &GATEWAYS).await
     };
     Fault::DeadStore.during(cluster, starting).await?;
     recovery(load).await

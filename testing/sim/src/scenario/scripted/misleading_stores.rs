@@ -7,6 +7,7 @@ use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
 use tidewater_protocol::control::{Checkpoint, ControlRecord};
 
+use super::logs::refuses_writes;
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, progress, recovery, require};
 use crate::client;
@@ -24,13 +25,15 @@ pub(crate) async fn unmounted_store(load: &Load) -> Verdict {
     settle(load).await?;
     let (everyone, write) = (cluster.nodes_where(|_| true), import(cluster, "unmounted"));
     let unmounted = async {
-        if world.rng().bool() {
+        let restarts_all = world.rng().bool();
+        if restarts_all {
             cluster.setup.lock().settings.trim_after = None;
             Fault::Crash(cluster.nodes_where(|_| true), Disk::Intact).during(cluster, async {}).await;
         }
         let writing = world.within(A_WHILE * 5, client::write(cluster, &GATEWAYS, &write));
         require!("saved", load.during(writing).await.is_none(), "a chunk was acknowledged into the empty store");
-        progress(load, GATEWAYS[0]).await.map(drop)
+        // Coordinators that have started on it cannot know whether their logs have been rebuilt.
+        if restarts_all { refuses_writes(load, &GATEWAYS).await } else { progress(load, GATEWAYS[0]).await.map(drop) }
     };
     Fault::PrivateStore { nodes: everyone, is_copy: false }.during(cluster, unmounted).await?;
     acknowledged(cluster, &write).await?;

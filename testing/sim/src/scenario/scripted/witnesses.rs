@@ -1,8 +1,10 @@
 //! Scenarios about the witnesses of the logs: which of them a write needs, and what any majority of them knows.
 
+use bytes::Bytes;
 use futures::TryFutureExt;
 use tidewater_frontend::Wanted;
 use tidewater_model::{Position, Record};
+use tidewater_protocol::anchor::replacement_key;
 use tidewater_protocol::epoch::Epoch;
 
 use super::late_losses::{halts_with_advice, unread_write, write_to_lose};
@@ -80,7 +82,12 @@ pub(crate) async fn no_witness(load: &Load) -> Verdict {
     let coordinators = cluster.coordinators();
     let away = |node| pick(&mut world.rng(), [|it| Fault::Crash(it, Disk::Intact), Fault::Freeze])(vec![node]);
     let (one, other) = (away(coordinators[0]), coordinators.get(2).map_or(Fault::DeadStore, |&node| away(node)));
-    let (longer, shorter) = if world.rng().bool() { (one, other) } else { (other, one) };
+    let (longer, shorter) = match (world.rng().bool(), other) {
+        (true, other) => (one, other),
+        // One that had crashed would wait for the store too.
+        (false, Fault::DeadStore) => (Fault::DeadStore, Fault::Freeze(vec![coordinators[0]])),
+        (false, other) => (other, one),
+    };
     longer.during(cluster, shorter.during(cluster, refusing).and_then(|()| takes_a_write)).await?;
     recovery(load).await
 }
@@ -200,6 +207,52 @@ pub(crate) async fn empty_witness(load: &Load) -> Verdict {
     boot_all_but(load, &[]);
     halts_with_advice(cluster, position).await?;
     require!("halts", take_complaints(cluster) > 0, "nobody said why");
+    Ok(())
+}
+
+/// A write is lost with the disks of all its witnesses, before the store has heard of it. Any others missed it.
+pub(crate) async fn forgetful_witnesses(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    unread_write(load).await?;
+    let mut coordinators = cluster.coordinators();
+    world.rng().shuffle(&mut coordinators);
+    coordinators.split_off(2).into_iter().for_each(|ignorant| cluster.crash(ignorant));
+    let writing = async {
+        let position = write_to_lose(cluster).await;
+        crash_all(cluster);
+        world.sleep(A_WHILE).await;
+        position
+    };
+    let position = Fault::DeadStore.during(cluster, writing).await;
+    world.updates.tamper(|log| log.truncate(position as usize - 1));
+    coordinators.iter().for_each(|&node| cluster.node(node).witness_disk.empty());
+
+    cluster.setup.lock().accepts_lost_disks = false;
+    boot_all_but(load, &[]);
+    refuses_everything(load).await?;
+    require!("refuses", world.observer.take_warnings("once with --accept-loss") > 0, "nobody said why");
+    cluster.setup.lock().accepts_lost_disks = true;
+    restart_all(cluster, Disk::Intact, || ()).await;
+    recovery(load).await
+}
+
+/// A rebuild leaves its word only in the store, and the old cluster starts while that is out or not mounted.
+pub(crate) async fn unseen_rebuild(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let id = cluster.control().cluster().expect("it has started");
+    let unmounted = Fault::PrivateStore { nodes: cluster.nodes_where(|_| true), is_copy: false };
+    let sealing = || world.store.objects.lock().insert(replacement_key(id), Bytes::new());
+    let starting = async {
+        restart_all(cluster, Disk::Intact, sealing).await;
+        refuses_writes(load, &GATEWAYS).await
+    };
+    let fault = if world.rng().bool() { Fault::DeadStore } else { unmounted };
+    fault.during(cluster, starting).await?;
+    refuses_writes(load, &GATEWAYS).await?;
+    require!("refuses", world.observer.take_warnings("has replaced these logs") > 0, "nobody said why");
     Ok(())
 }
 
