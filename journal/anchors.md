@@ -96,6 +96,6 @@ The guards are 2,189 lines where they were 2,463, or 1,887 for 1,992 without the
 ## What is left
 
 - Logs that go back together with every witness within reach. Only the writer can tell, by the header `Tidewater-Write`.
-- When most witnesses are new or have lost their disks, they go by the store, which is a second behind.
+- When most witnesses are new or have lost their disks, they went by the store, which is a second behind. [They now wait for an operator](witnesses-that-cannot-know.md).
 - A late anchor whose record is trimmed or damaged, and which no witness has either, counts as agreement. A sound log with that damage has the same bytes, so doubting it would halt a sound cluster for a record that a checkpoint holds.
 - Among replicas, a stream of over a thousand records a second outruns the clock, and a leap then raises nothing.

@@ -27,4 +27,4 @@ A search takes three round trips to the store where it took one, within the same
 On S3, the chunk's put and the look for it can go to one server, and the looks before and after to another. That takes two exchanges and two returns within one upload, at the right moments for most voters.
 Each read names one object, and no answer names its server, so further looks only ask for further exchanges. A listing is one answer, but a page need not hold both keys.
 A multipart copy of both objects would tie them to one server. It was not built: every voter would write for each chunk, and the store's client has no such call.
-`open_bug_a_server_that_is_exchanged_and_put_back_vouches_for_the_others_object` is expected to fail. It has stores in memory in the servers' place.
+No import [rests on such a search alone](../witnesses-that-cannot-know.md) any more. `limit_a_server_that_is_exchanged_and_put_back_vouches_for_the_others_object` is expected to fail. It has stores in memory in the servers' place.

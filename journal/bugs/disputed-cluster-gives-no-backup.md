@@ -10,4 +10,4 @@
 
 **Test.** `two_that_have_halted_are_backed_up_and_rebuilt_though_the_log_lacks_its_beginning`, and `only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted`.
 
-**Still open.** Nothing keeps the agreed checkpoint, as `open_bug_replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed` shows. Keeping one was not tried.
+**Later.** Nothing kept the agreed checkpoint. That [has since been mended](../witnesses-that-cannot-know.md).

@@ -24,4 +24,5 @@ A witness that has heard of the rebuild now goes on only for an object that an o
 
 Let the rebuild reach neither most coordinators' own disks nor the control log that they will use, and let those coordinators not reach the store. All that they can read is then the same as if no rebuild had run and the store were out, when writes must go on.
 The rebuild cannot refuse instead: a copy of a disk is the same bytes as a disk that was moved, and lost logs are what it is for. A store that takes longer than the wait to answer counts as out.
-`testing/open-bugs/replaced_logs_acknowledge_without_the_store.py` shows it.
+
+**Superseded.** Writes need not go on after a start without the store, and [now wait for it](../witnesses-that-cannot-know.md).

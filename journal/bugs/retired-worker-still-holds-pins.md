@@ -17,4 +17,4 @@ My first version applied that only once the worker had left, and a third tester 
 
 **Cost.** The command takes up to a second more, and as long as the oldest export, which is six hours at most.
 
-**Open.** A worker that freezes between taking a pin and its next heartbeat has told nobody, as a fourth tester (a model) showed with `retire_misses_a_new_pin`. The pin then gets 410. Waiting two minutes for every silent worker would close that, and was not tried.
+**Later.** A worker that freezes between taking a pin and its next heartbeat has told nobody, as a fourth tester (a model) showed. The pin then got 410. That [has since been mended](../witnesses-that-cannot-know.md).

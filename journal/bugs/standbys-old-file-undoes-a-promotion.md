@@ -34,4 +34,4 @@ If none did, an edit counted only at the first coordinator to start. Otherwise t
 A rebuild now carries every checksum. An unchanged start still gives the new logs their site and supervision, unless another has done so. `one_coordinators_edit_at_a_rebuild_counts_wherever_it_comes_among_the_unchanged_starts` tests that.
 
 After an upgrade nothing can tell. An earlier release kept a standby's settings neither in the log nor on its disk, so a file that was edited at the upgrade is the same bytes as one that has long been out of date.
-Obeying it would bring back the bug above. So the changelog says to give changed settings to every coordinator. `open_bug_a_standbys_settings_that_are_edited_at_an_upgrade_count` shows it.
+Obeying it would bring back the bug above. So the changelog says to give changed settings to every coordinator. Such a standby [is now refused](../witnesses-that-cannot-know.md).

@@ -23,4 +23,4 @@ Meetings without updates would find nothing. The last writes are compared, and s
 ## Test
 
 `a_replica_with_wrong_results_is_refused_and_recomputes_or_halts` shows that such a replica is found out.
-`open_bug_a_wrong_replica_is_served_while_the_other_is_silent` is the second run above, on real processes, and is expected to fail.
+`limit_a_wrong_replica_is_served_while_the_other_is_silent` is the second run above, on real processes, and is expected to fail.
