@@ -92,7 +92,12 @@ fn follow_advice(cluster: &Cluster, said: &str) {
 
 #[tokio::test]
 async fn no_pattern_of_wrong_dates_ends_one_call_by_any_way_in() {
-    let cluster = start_for_history(&OPTIONS[2..]).await;
+    for old_calls in ["--take-old-calls=false", "--take-old-calls=true"] {
+        send_wrong_dates(start_for_history(&[old_calls]).await).await;
+    }
+}
+
+async fn send_wrong_dates(cluster: Cluster) {
     // Streams and files each keep to their own half of the week.
     let week = week();
     let (streamed, imported) = week.split_at(week.len() / 2);
