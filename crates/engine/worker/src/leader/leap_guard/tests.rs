@@ -157,11 +157,11 @@ fn a_call_that_was_left_waiting_stays_through_todays_writes_until_they_or_the_wi
     assert_eq!(log.state(), (LAST_MONTH + 21 * DAY, 1503, 1));
 }
 
-/// A sequencer as builds stored it before its sources had an appendix.
+/// A sequencer as builds stored it before its sources had an appendix and a supply.
 fn without_appendix(sequencer: &Sequencer) -> Vec<u8> {
     let [mut bytes, mut appendix] = [Vec::new(), Vec::new()];
     append(&mut bytes, sequencer);
-    append(&mut appendix, &Some(sequencer.sources().appendix()));
+    append(&mut appendix, &(Some(sequencer.sources().appendix()), Some(sequencer.supply())));
     assert_eq!(bytes.split_off(bytes.len() - appendix.len()), appendix);
     assert!(Sequencer::decode(bytes.clone()).unwrap().seen().eq(sequencer.seen()));
     bytes
