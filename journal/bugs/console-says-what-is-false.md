@@ -16,6 +16,6 @@
 
 **Options that lost.** Workers could stamp each crossing with their clocks. But then two replicas would tell different events for one crossing, and a wrong clock would show. Outages could be logged, so that all gateways had the same. But the outages in question are those in which nothing can be logged.
 
-Workers that are frozen together come back one by one, so at the moment of the claim only the last is still silent. The coordinator therefore remembers all that it has missed since the epoch was last whole.
+Workers that are frozen together come back one by one, so at the moment of the claim only the last is still silent. The coordinator therefore remembers all that it has missed since the epoch was last whole. The first fix did that only for a new epoch, until a test showed a repair for the last one to thaw.
 
 **Tests.** Each has one in `console/test/`, which failed on the release but for that of the stale probe, which depends on when a probe is sent. `a_worker_that_a_repair_has_replaced_is_not_missed` has that without a clock. On real processes the release said it after five of six repairs, and this build after none of six.

@@ -101,6 +101,19 @@ impl Progress {
             self.declared_at = now;
         }
         self.most_members = self.most_members.max(replica.members().len());
+        let silent = replica.members().iter().filter(|member| pool.detector().is_silent(&member.name, now));
+        match Vec::from_iter(silent.map(|member| member.name.clone())) {
+            silent if silent.is_empty() => self.missed.clear(),
+            silent => self.missed.extend(silent),
+        }
+    }
+
+    /// Says who all were silent, if some of them are back. Workers that fell silent together come back one by one, and
+    /// the last of them is not the whole story.
+    fn earlier_silence(&self, members: &[Member], is_lost: impl Fn(&Member) -> bool) -> Option<String> {
+        let was_missed = |member: &Member| self.missed.contains(&member.name);
+        let are_some_back = members.iter().any(|member| was_missed(member) && !is_lost(member));
+        losses::describe(members, SILENT_EARLIER, was_missed).filter(|_| are_some_back)
     }
 
     /// Whether a recovery is under way that can be expected to end.
@@ -171,7 +184,11 @@ impl Membership {
         let is_halted = state.halt_of(self.replica).is_some();
         let plan = if self.repairs { plan_repair(pool, state, &[], now) } else { Plan::Nothing };
         let obstacle = match plan {
-            Plan::Repair { amendment, lost } => {
+            Plan::Repair { mut amendment, lost } => {
+                if let Some(earlier) = self.progress.earlier_silence(replica.members(), |member| lost.contains(member))
+                {
+                    amendment.resizing = amendment.resizing.map(|reason| format!("{reason}, after {earlier}"));
+                }
                 lost.iter().for_each(|member| pool.note_lost(member));
                 pool.blame(replica, &lost[0].name, Failure::Absence, now);
                 return self.repair(amendment, now);
@@ -385,7 +402,7 @@ impl Membership {
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
     fn fault(
-        &mut self,
+        &self,
         pool: &mut WorkerPool,
         state: &ControlState,
         is_last_in_step: bool,
@@ -396,19 +413,12 @@ impl Membership {
         let is_silent = |member: &Member| detector.is_silent(&member.name, now);
         let absent = members.iter().find(|it| has_restarted(it)).or_else(|| members.iter().find(|it| is_silent(it)));
         if let Some(Member { name, .. }) = absent {
-            // Workers that fell silent together come back one by one, and the last of them is not the whole story.
-            let missed = &mut self.progress.missed;
-            missed.extend(members.iter().filter(|member| is_silent(member)).map(|member| member.name.clone()));
-            let is_back =
-                |member: &Member| missed.contains(&member.name) && !is_silent(member) && !has_restarted(member);
-            let reason = match members.iter().any(is_back) && !members.iter().any(has_restarted) {
-                true => losses::describe(members, SILENT_EARLIER, |member| missed.contains(&member.name)),
-                false => losses::describe_absent(members, has_restarted, is_silent),
-            };
+            let earlier = self.progress.earlier_silence(members, |member| has_restarted(member) || is_silent(member));
+            let earlier = earlier.filter(|_| !members.iter().any(has_restarted));
+            let reason = earlier.or_else(|| losses::describe_absent(members, has_restarted, is_silent));
             pool.blame(state.replica(self.replica), name, Failure::Absence, now);
             return reason;
         }
-        self.progress.missed.clear();
         let impasse = || impasse(state, self.replica).filter(|_| !is_last_in_step);
         if let Some(reason) = state.required_change(self.replica).or_else(impasse) {
             return Some(reason);

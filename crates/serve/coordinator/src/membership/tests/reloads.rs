@@ -117,8 +117,8 @@ fn survivors_that_may_hold_the_graph_try_after_a_wait_and_too_few_never_do() {
     }
 }
 
-/// Returns the epoch that goes on without the slow one of four workers.
-fn epoch_after_a_slow_worker(keeps_pieces: bool) -> u64 {
+/// Four workers, whose coordinator may repair.
+fn with_repairs(keeps_pieces: bool) -> Scene {
     let mut scene = Scene::running(4, "abcd");
     scene.membership.repairs = true;
     let mut replicas = scene.state.replicas().to_vec();
@@ -128,9 +128,28 @@ fn epoch_after_a_slow_worker(keeps_pieces: bool) -> u64 {
         let worker = scene.worker(name);
         (worker.epoch, worker.term.protected_workers) = (1, if keeps_pieces { 4 } else { 0 });
     }
+    scene
+}
+
+/// Returns the epoch that goes on without the slow one of four workers.
+fn epoch_after_a_slow_worker(keeps_pieces: bool) -> u64 {
+    let mut scene = with_repairs(keeps_pieces);
     scene.worker('c').checks.processor = SLOW;
     assert_eq!(scene.run("abcd", 60), ["abd"]);
     scene.state.epoch_number()
+}
+
+#[test]
+fn a_repair_for_the_last_worker_to_come_back_tells_that_all_were_silent() {
+    let mut scene = with_repairs(true);
+    assert!(scene.run("", 5).is_empty());
+    for name in "abc".chars() {
+        let heartbeat = scene.worker(name).clone();
+        scene.pool.hear(heartbeat, scene.now);
+    }
+    let decision = scene.membership.decide(&mut scene.pool, &scene.state, false, scene.now + TICK);
+    let Decision::Amend(repair) = decision else { panic!("{decision:?}") };
+    assert_eq!(repair.resizing.unwrap(), "d is silent, after all 4 workers were silent");
 }
 
 #[test]
