@@ -21,6 +21,8 @@ A file is judged at its end, before any row is sent. A topic has no end, and its
 The survey is the import's own `Survey`, run over the last one or two stretches of 1,000 calls. Over all calls so far, a month of good ones would have hidden three days of milliseconds.
 Letters pass through the same survey, since a wrong `--src` would otherwise be a way round it.
 
+At first a refusal was final however few the calls. But three calls of under a second, just after a restart, look like a spreadsheet's fractions of a day. So under 100 calls are judged among their neighbours.
+
 One doubt ends by itself. An import takes a file with one call of 3,600 s, and a feed cannot wait for ever on that, so it waits for ten seconds, once. A call of over 18 hours among mostly long ones waits without limit.
 
 ## Kafka's timestamp

@@ -1,5 +1,7 @@
 # A feed and an import could miss each other's calls
 
+Superseded by [a feed's marks](../feed-marks-with-their-calls.md): a feed no longer compares its calls with rows.
+
 An independent tester (a model) found three ways past the check that a call is not both fed and imported, by reading it. Each doubled 100 of 100 calls.
 
 | Scene | Cause |

@@ -1,5 +1,7 @@
 # With `--same-calls`, a feed left out every call that equalled a row
 
+Superseded by [a feed's marks](../feed-marks-with-their-calls.md): a feed no longer compares its calls with rows.
+
 An independent tester (a model) found it, reading the feed's check of imported files. **A part is open.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A feed took an index that it could not use for an empty one
 
+Superseded by [a feed's marks](../feed-marks-with-their-calls.md): a feed no longer compares its calls with rows.
+
 An independent tester (a model) found it, reading the feed's check of imported files.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # After a return to a cold copy, a running feed marked lost calls as read
 
+What this left open is dealt with in [a feed's marks](../feed-marks-with-their-calls.md).
+
 ## How it showed
 
 An independent tester (a model) found it, reading the clients' code. 100 of 400 calls never applied.

@@ -1,5 +1,7 @@
 # A feed stalled while unrelated files were imported
 
+Superseded by [a feed's marks](../feed-marks-with-their-calls.md): a feed no longer compares its calls with rows.
+
 An independent tester (a model) found it by trying to break [the rule for feeds and claims](feed-and-import-miss-each-other.md). While small files were imported at 2 to 8 a second, a live feed applied and logged nothing. It took a worker's pause of 2 s, or a round trip of 50 ms to the gateway. Nothing was lost.
 
 ## Cause

@@ -1,5 +1,7 @@
 # A recovered letter counted twice if a new source could read its record
 
+What this left open is dealt with in [a feed's marks](../feed-marks-with-their-calls.md).
+
 ## Who found it
 
 The project's own records admitted it.

@@ -1,5 +1,7 @@
 # After a restore, a feed read the history that it had been told to skip
 
+What this left open is dealt with in [a feed's marks](../feed-marks-with-their-calls.md).
+
 ## How it showed
 
 An independent tester (a model) found it, reading the feeds' code. A backup from between an import and the closing of `:read` gave 450 calls for 250.

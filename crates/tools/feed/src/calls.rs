@@ -97,7 +97,7 @@ impl CallFeed {
     /// A token's budget of gaps can be used up before any one partition reaches its limit. Returns whether it was made
     /// room for, by giving up the letters of the partitions that have the most.
     async fn give_up_for_room(&self, client: &Client, findings: &Findings) -> Result<bool, Error> {
-        let Some(limit) = self.give_up_after.filter(|_| !findings.have_ambiguous.get()) else { return Ok(false) };
+        let Some(limit) = self.give_up_after.filter(|_| findings.may_give_up()) else { return Ok(false) };
         let (ledger, count) = (Ledger::new(client, &self.source)?, self.kafka.existing_partitions(&self.topic).await?);
         let standings = ledger.standings((0..).take(count)).await?;
         let gaps: u64 = standings.values().map(|it| it.gaps).sum();
@@ -135,9 +135,8 @@ impl CallFeed {
                 self.dead_letters
             );
             loop {
-                if recovery.try_more().await?.ambiguous > 0 {
-                    findings.have_ambiguous.set(true);
-                }
+                let Recovered { ambiguous, undated, .. } = recovery.try_more().await?;
+                findings.note(ambiguous > 0, undated > 0);
             }
         };
         tokio::select! {
@@ -159,11 +158,10 @@ impl CallFeed {
                 error
             };
         }
-        let remedy = match self.give_up_after {
-            _ if findings.have_ambiguous.get() => "--if-ambiguous, since some have numbers that fit two readings",
+        let remedy = findings.lacking_option.get().unwrap_or(match self.give_up_after {
             Some(_) => "a mapping that reads them, or with a lower --give-up-after if they are not calls",
             None => "a mapping that reads them, or with --give-up-after if they are not calls",
-        };
+        });
         Error::Stuck(format!(
             "{error}. Each record in {} keeps its id open, so that it can still be applied once. Start the feed with \
              {remedy}",
@@ -174,7 +172,7 @@ impl CallFeed {
 
 async fn try_letters(recovery: &mut Recovery<'_>, findings: &Findings) -> Result<Recovered, Error> {
     let recovered = recovery.catch_up().await?;
-    findings.have_ambiguous.update(|have| have || recovered.ambiguous > 0);
+    findings.note(recovered.ambiguous > 0, recovered.undated > 0);
     findings.are_tried.set(true);
     Ok(recovered)
 }

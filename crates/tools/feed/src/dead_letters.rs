@@ -102,8 +102,20 @@ fn header<T: FromStr>(letter: &BorrowedMessage, key: &str) -> Option<T> {
 pub(crate) struct Findings {
     /// Whether its mapping has been tried on those that were there before it.
     pub are_tried: Cell<bool>,
-    /// Whether any is a call that lacks only `--if-ambiguous`, and so is not the junk that `--give-up-after` is for.
-    pub have_ambiguous: Cell<bool>,
+    /// The advice for any that is a call and lacks only an option, and so is not the junk that `--give-up-after` is for.
+    pub lacking_option: Cell<Option<&'static str>>,
+}
+
+impl Findings {
+    pub fn note(&self, is_ambiguous: bool, has_unread_time: bool) {
+        let ambiguity = is_ambiguous.then_some("--if-ambiguous, since some have numbers that fit two readings");
+        let time = has_unread_time.then_some("--time or --kafka-time, since some seem to have a time that is not read");
+        self.lacking_option.update(|known| known.or(ambiguity).or(time));
+    }
+
+    pub fn may_give_up(&self) -> bool {
+        self.lacking_option.get().is_none()
+    }
 }
 
 /// Sets aside the records of one topic.

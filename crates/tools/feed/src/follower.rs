@@ -314,7 +314,7 @@ impl<'a> Follower<'a> {
         // Gaps that this feed has yet to reach may be markers that its predecessor had no time to close.
         let are_counted = read_below >= standing.seen_below;
         let mut open_letters = standing.gaps.saturating_sub(progress.gaps().len() as u64);
-        let limit = self.feed.give_up_after.filter(|_| are_counted && !self.findings.have_ambiguous.get());
+        let limit = self.feed.give_up_after.filter(|_| are_counted && self.findings.may_give_up());
         // Older letters may be calls by this mapping, so they are kept until it has been tried on them.
         let first = if self.findings.are_tried.get() { 0 } else { progress.first() };
         if limit.is_some_and(|limit| open_letters > limit) && first < read_below {
@@ -377,7 +377,7 @@ impl<'a> Follower<'a> {
                 figures.newest_call = u64::from(call.edge.time).min(now);
             }
             if let Some(flaw) = &contents.flaw {
-                self.findings.have_ambiguous.update(|have| have || flaw.is_ambiguous());
+                self.findings.note(flaw.is_ambiguous(), flaw.is_unread_time());
                 progress_of(partitions, record.partition()).note_letter();
                 self.figures.dead_letters.inc();
             }

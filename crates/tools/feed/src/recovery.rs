@@ -37,6 +37,8 @@ pub struct Recovered {
     pub unreadable: u64,
     /// Of those, these have a number that fits two readings.
     pub ambiguous: u64,
+    /// And these seem to have their time under another name.
+    pub undated: u64,
     /// The cluster gets the calls of these in another way, or was told to skip them.
     pub needless: u64,
     /// Of the calls, these were left out as older than the window.
@@ -51,6 +53,7 @@ impl Recovered {
     fn count_flaw(&mut self, flaw: &Flaw) {
         self.unreadable += 1;
         self.ambiguous += u64::from(flaw.is_ambiguous());
+        self.undated += u64::from(flaw.is_unread_time());
     }
 }
 

@@ -62,13 +62,13 @@ impl<'a> Scrutiny<'a> {
         let why = match self.survey.borrow().verdict() {
             Verdict::Sound => return Ok(None),
             Verdict::Wrong(why) => why,
-            Verdict::Lacking { why, are_many } if is_last_word || (has_consulted && are_many) => why,
+            Verdict::Unproven { why, is_final } if is_last_word || (has_consulted && is_final) => why,
             Verdict::Odd(_) | Verdict::Unlikely(_) if is_last_word => return Ok(None),
             Verdict::Odd(why) => {
                 self.odd_since.update(|since| since.or(Some(Instant::now())));
                 return Ok(self.odd_since.get().filter(|since| since.elapsed() < ODD_WAIT).map(|_| why));
             }
-            Verdict::Lacking { why, .. } | Verdict::Unlikely(why) => return Ok(Some(why)),
+            Verdict::Unproven { why, .. } | Verdict::Unlikely(why) => return Ok(Some(why)),
         };
         Err(Error::Stuck(format!(
             "the records of {} do not fit the mapping: {why}. The feed has stopped before them, and --dry-run shows how \

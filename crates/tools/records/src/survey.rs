@@ -66,7 +66,7 @@ impl DurationSigns {
 }
 
 /// The signs of a file's good rows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Survey {
     /// The members that every row so far lacks.
     lacks: Option<[bool; FieldMapping::COUNT]>,

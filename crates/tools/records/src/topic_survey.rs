@@ -21,9 +21,10 @@ pub enum Verdict {
     Odd(String),
     /// The same, but one of them would also be cut to the longest duration that is kept.
     Unlikely(String),
-    /// None has a field that the mapping needs. Other records of the topic may show that the name is right.
+    /// A file of them would be refused, but other records of the topic may clear them. If those do not, more are worth
+    /// waiting for, unless this `is_final`.
     #[allow(missing_docs)]
-    Lacking { why: String, are_many: bool },
+    Unproven { why: String, is_final: bool },
     /// A file of them would be refused, whatever else came.
     Wrong(String),
 }
@@ -101,31 +102,34 @@ impl TopicSurvey {
         if let Some(((_, own), (_, theirs))) = self.unread_times.as_mut().zip(other.unread_times.as_ref()) {
             *own = *theirs.max(own);
         }
-        if self.are_durations_odd() {
-            self.wrong = self.wrong.take().or_else(|| other.why_wrong());
-            if other.short_durations + other.long_durations > self.short_durations + self.long_durations {
-                (self.short_durations, self.long_durations) = (other.short_durations, other.long_durations);
-            }
+        let are_durations_in_doubt =
+            self.calls < ENOUGH_CALLS && (self.are_durations_odd() || self.why_wrong().is_some());
+        let durations = |survey: &Self| survey.short_durations + survey.long_durations;
+        if are_durations_in_doubt && other.calls > self.calls && durations(other) >= durations(self) {
+            (self.calls, self.stretches) = (other.calls, other.stretches.clone());
+            (self.short_durations, self.long_durations) = (other.short_durations, other.long_durations);
+            self.wrong = self.wrong.take().or_else(|| other.wrong.clone());
         }
     }
 
     /// On all that has been added.
     pub fn verdict(&self) -> Verdict {
         if let Some(why) = self.why_wrong() {
-            return Verdict::Wrong(why);
+            let are_few = self.calls < ENOUGH_CALLS && self.wrong.is_none();
+            return if are_few { Verdict::Unproven { why, is_final: true } } else { Verdict::Wrong(why) };
         }
         if let Some((flaw, count)) = self.unread_times.as_ref().filter(|_| !self.has_dated_call) {
-            return Verdict::Lacking {
+            return Verdict::Unproven {
                 why: format!("no record has `time`, and {flaw}"),
-                are_many: *count >= ENOUGH_CALLS,
+                is_final: *count >= ENOUGH_CALLS,
             };
         }
         let mut members = Survey::default();
         members.add(Signs { lacks: self.lacks.map(|lacks| lacks && self.calls > 0), ..Signs::default() });
         if let Err(error) = members.check(&self.fields) {
-            return Verdict::Lacking {
+            return Verdict::Unproven {
                 why: error.to_string(),
-                are_many: self.calls.max(self.calls_elsewhere) >= ENOUGH_CALLS,
+                is_final: self.calls.max(self.calls_elsewhere) >= ENOUGH_CALLS,
             };
         }
         if !self.are_durations_odd() {

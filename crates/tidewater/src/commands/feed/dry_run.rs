@@ -77,7 +77,7 @@ pub async fn run(
         Verdict::Sound if records == 0 => bail!("{topic} has no records to try the options on"),
         Verdict::Sound => {}
         Verdict::Odd(why) => println!("Warning: {why}"),
-        Verdict::Unlikely(why) | Verdict::Lacking { why, .. } | Verdict::Wrong(why) => bail!(why),
+        Verdict::Unlikely(why) | Verdict::Unproven { why, .. } | Verdict::Wrong(why) => bail!(why),
     }
     let bad = first_flaw.map(|flaw| format!("{} records would be dead letters, first {flaw}", HumanCount(bad_records)));
     let outside = [(OutOfBounds::Old, old, "left out"), (OutOfBounds::After, after, "dead letters")];

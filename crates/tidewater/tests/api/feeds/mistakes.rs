@@ -8,12 +8,13 @@ const WINDOWED: &[&str] = &["--workers", "1", "--window", "7d", "--programs", "a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_judges_records_as_an_import_judges_rows() {
     let kafka = Kafka::start();
-    in_parallel(0..6, async |scene| match scene {
+    in_parallel(0..7, async |scene| match scene {
         0 => each_mistake_stops_it_before_any_call_and_fails_a_dry_run(&kafka).await,
         1 => a_few_doubtful_records_wait_for_more(&kafka).await,
         2 => letters_are_judged_too(&kafka).await,
         3 => old_calls_are_left_out_and_counted(&kafka).await,
         4 => a_date_of_1970_is_set_aside_even_in_a_replay(&kafka).await,
+        5 => calls_with_an_unread_time_are_never_given_up(&kafka).await,
         _ => history_waits_for_the_window_to_be_moved(&kafka).await,
     });
 }
@@ -135,6 +136,21 @@ async fn a_date_of_1970_is_set_aside_even_in_a_replay(kafka: &Kafka) {
     let cluster = start(WINDOWED).await;
     kafka.send_to("replay", 0, [1_700_000_000, 0].map(|time| call(1, json!({"time": time})))).await;
     await_words(&kafka.feed(&cluster, "calls --topic replay"), "misread or never set");
+}
+
+async fn calls_with_an_unread_time_are_never_given_up(kafka: &Kafka) {
+    kafka.create("two-kinds", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |options: &str| kafka.feed(&cluster, &format!("calls --topic two-kinds --group {options}"));
+    let record = |src| call(src, if src % 2 == 0 { json!({}) } else { json!({"began": now()}) });
+    kafka.send_to("two-kinds", 0, (1..=20).map(record).chain(["junk".into(), record(22)])).await;
+    let ports = Ports::reserve();
+    let metrics = format!("127.0.0.1:{}", ports.at(0));
+    let hasty = feed(&format!("hasty --give-up-after 2 --metrics {metrics}"));
+    await_page(&metrics, "/metrics", "open_letters{partition=\"0\"} 11");
+    drop(hasty);
+    let _told = feed("told --kafka-time");
+    assert_eq!(await_calls(&cluster, 21).await, 21);
 }
 
 async fn history_waits_for_the_window_to_be_moved(kafka: &Kafka) {

@@ -64,7 +64,7 @@ impl From<Flaw> for Contents {
 
 impl Flaw {
     /// Whether a record lacks the field for its time, and has another that looks like one.
-    pub(crate) fn is_unread_time(&self) -> bool {
+    pub fn is_unread_time(&self) -> bool {
         matches!(self, Self::Invalid { expected, .. } if *expected == UNREAD_TIME)
     }
 }

@@ -116,7 +116,9 @@ fn enough_records_are_sound_just_if_a_file_of_them_is_taken() {
             refusals += u32::from(refusal.is_some());
             match (survey_of(&mapping, &records).verdict(), refusal.map(|error| error.to_string())) {
                 (Verdict::Sound, None) => {}
-                (Verdict::Wrong(why) | Verdict::Lacking { why, are_many: true }, Some(error)) => assert_eq!(why, error),
+                (Verdict::Wrong(why) | Verdict::Unproven { why, is_final: true }, Some(error)) => {
+                    assert_eq!(why, error)
+                }
                 other => panic!("{other:?} for {unit} by {mapping:?}"),
             }
         }
@@ -131,7 +133,7 @@ fn a_long_past_does_not_outweigh_a_change_of_unit() {
 }
 
 #[test]
-fn other_records_settle_the_doubt_about_a_few_and_never_clear_those_that_are_wrong() {
+fn other_records_settle_the_doubt_about_a_few_and_never_clear_many_that_are_wrong() {
     let mapping = with_duration("length", None);
     let [seconds, milliseconds] = [60.0, 95_409.0].map(|length| survey_of(&mapping, &lasting([length; 200])));
     let consulting = |records: &[String], other| {
@@ -140,8 +142,9 @@ fn other_records_settle_the_doubt_about_a_few_and_never_clear_those_that_are_wro
         survey.consult(other);
         (first, survey.verdict())
     };
-    assert!(matches!(consulting(&[call(json!({}))], &seconds), (Verdict::Lacking { .. }, Verdict::Sound)));
+    assert!(matches!(consulting(&[call(json!({}))], &seconds), (Verdict::Unproven { .. }, Verdict::Sound)));
     assert!(matches!(consulting(&lasting([86_400.0]), &seconds), (Verdict::Unlikely(_), Verdict::Sound)));
     assert!(matches!(consulting(&lasting([45_409.0]), &milliseconds), (Verdict::Odd(_), Verdict::Wrong(_))));
-    assert!(matches!(consulting(&lasting([95_409.0; 3]), &seconds), (Verdict::Wrong(_), Verdict::Wrong(_))));
+    assert!(matches!(consulting(&lasting([0.4; 3]), &seconds), (Verdict::Unproven { .. }, Verdict::Sound)));
+    assert!(matches!(consulting(&lasting([95_409.0; 100]), &seconds), (Verdict::Wrong(_), Verdict::Wrong(_))));
 }
