@@ -83,6 +83,10 @@ impl Monitor {
         }
         let Node { name, output, .. } = &self.node;
         let error = match output {
+            // A signal from outside leaves no words of its own.
+            Some(output) if status.code().is_none() => {
+                anyhow!("{name} failed: {} ({status}; see {})", last_words(output, status), output.display())
+            }
             Some(output) => anyhow!("{name} failed: {} (see {})", last_words(output, status), output.display()),
             None => anyhow!("{name} failed ({status})"),
         };
