@@ -111,7 +111,7 @@ async fn a_restored_cluster_is_started_as_before_after_a_rebuild_and_another_bac
 async fn a_folder_may_be_moved_before_a_rebuild_and_after_it() {
     let (mut first, mut last) = tokio::join!(start(&["--workers=1", "--checkpoint-interval=50ms"]), start(&ONE_WORKER));
     fs::write(first.dir().join("calls"), "src,dst,weight,time\n30,31,3,70\n").unwrap();
-    run(&first, &["import", "calls"]).unwrap();
+    run(&first, &["import", "--not-streamed", "calls"]).unwrap();
     await_checkpoint(&first, apply(&first, "a", &test_vector()).await).await;
     let expected = (edges(&first).await, first.client().index_names().await.unwrap());
     first.crash();
