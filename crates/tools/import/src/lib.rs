@@ -1,12 +1,12 @@
 //! `tidewater import`: files of calls into the graph, each row once.
 //!
-//! Nothing is sent until every file has been read to its end ([`file`]) and its new rows have been compared with those
-//! that the cluster has had ([`compare`]). A file is known by its calls, whatever its name or format ([`known`]). Its
+//! Nothing is sent until every file has been read to its end (`file`) and its new rows have been compared with those
+//! that the cluster has had (`compare`). A file is known by its calls, whatever its name or format (`known`). Its
 //! rows are the ids of one source, so a file that has grown adds only its new rows, and an import that was interrupted
-//! goes on where it stopped. [`step`] has the order of the steps, and [`session`] takes them.
+//! goes on where it stopped. `step` has the order of the steps, and `session` takes them.
 //!
-//! Calls cannot be taken back, so whatever could drop or double one is refused first: equal rows and ids ([`refusals`]),
-//! corrected files ([`edits`]), and rows that another file has under other options ([`misread`]).
+//! Calls cannot be taken back, so whatever could drop or double one is refused first: equal rows and ids (`refusals`),
+//! corrected files (`edits`), and rows that another file has under other options (`misread`).
 
 // Its `println` and `eprintln` take the place of the standard ones.
 #[macro_use]
