@@ -27,10 +27,10 @@ impl Cores {
     }
 
     /// Keeps this thread on these cores, with all that it starts. Cargo, nextest and tokio size themselves by that.
-    pub fn confine_this_thread(&self) -> Result<()> {
+    pub fn confine_this_thread(&self) {
         let mut set = rustix::thread::CpuSet::new();
         self.0.iter().for_each(|&core| set.set(core));
-        Ok(rustix::thread::sched_setaffinity(None, &set)?)
+        rustix::thread::sched_setaffinity(None, &set).expect("these cores were given");
     }
 }
 
@@ -40,9 +40,12 @@ impl Cores {
         anyhow::bail!("the tests need Linux")
     }
 
-    pub fn confine_this_thread(&self) -> Result<()> {
-        Ok(())
-    }
+    pub fn confine_this_thread(&self) {}
+}
+
+/// Gives this thread, and all that it starts, the lowest priority. On Linux that leaves the other threads as they are.
+pub fn give_way_to_others() {
+    rustix::process::setpriority_process(None, 19).expect("anyone may lower a priority");
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -56,7 +59,7 @@ mod tests {
         let all = Cores::given().unwrap();
         let (one, _) = all.split(1);
         let confined = std::thread::spawn(move || {
-            one.confine_this_thread().unwrap();
+            one.confine_this_thread();
             Command::new("nproc").output().unwrap().stdout
         });
         assert_eq!(confined.join().unwrap(), b"1\n");

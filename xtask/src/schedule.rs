@@ -1,7 +1,7 @@
 //! When each stage of `cargo xtask test` runs, and on which cores. journal/ci-time.md has the figures.
 //!
-//! The builds come first, on all cores. Then the tests that have time limits get most of the cores to themselves, and
-//! all else runs in turn on the rest. A small machine runs one stage at a time.
+//! The tests are built on all cores. Those that have time limits then get most of the cores to themselves. All else runs
+//! on the rest, where the simulator takes only what the other stages leave. A small machine runs one stage at a time.
 
 use std::path::Path;
 use std::sync::Mutex;
@@ -11,13 +11,13 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use xshell::Shell;
 
-use crate::cores::Cores;
+use crate::cores::{self, Cores};
 use crate::{acceptance, console, install, open_bugs, python, root_shell, rust_tests, scratch};
 
 /// With fewer, the smaller share could not carry one cluster.
 const CORES_TO_SHARE_MIN: usize = 12;
 /// The timed tests' share of the work, so that they end when the others do.
-const TIMED_PERCENT: usize = 66;
+const TIMED_PERCENT: usize = 63;
 
 /// A name, and the work.
 type Stage<'a> = (&'a str, &'a (dyn Fn(&Shell) -> Result<()> + Sync));
@@ -29,12 +29,8 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
     install::system_tools(shell)?;
     shell.remove_path(rust_tests::POST_MORTEMS)?;
 
-    let builds: [Stage; 4] = [
-        ("test build", &rust_tests::build),
-        ("release build", &acceptance::build),
-        ("lint", &lint_apart),
-        ("test tools", &install::test_tools),
-    ];
+    let for_tests: [Stage; 2] = [("test build", &rust_tests::build), ("test tools", &install::test_tools)];
+    let other_builds: [Stage; 2] = [("release build", &acceptance::build), ("lint", &lint_apart)];
     let graphalytics = |shell: &Shell| outside(shell, "graphalytics", graphs, crate::compare_with_graphalytics);
     let accept = |shell: &Shell| outside(shell, "acceptance", checker, acceptance::run);
     let timed: [Stage; 1] = [("timed tests", &rust_tests::timed)];
@@ -46,19 +42,29 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
 
     let (on_disk, in_memory) = (std::env::temp_dir(), folder.path());
     if cores.count() < CORES_TO_SHARE_MIN {
-        run.in_turn(&[&builds[..], &untimed].concat(), &on_disk);
+        run.in_turn(&[&for_tests[..], &other_builds, &untimed].concat(), &on_disk);
         run.in_turn(&[&timed[..], &clients, &last].concat(), in_memory);
     } else {
         let (timed_cores, other_cores) = cores.split(cores.count() * TIMED_PERCENT / 100);
-        run.side_by_side(&builds, &on_disk);
         thread::scope(|scope| {
-            let timed = scope.spawn(|| timed_cores.confine_this_thread().map(|()| run.in_turn(&timed, in_memory)));
-            other_cores.confine_this_thread()?;
+            let building = scope.spawn(|| {
+                other_cores.confine_this_thread();
+                run.side_by_side(&other_builds, &on_disk);
+            });
+            run.side_by_side(&for_tests, &on_disk);
+            scope.spawn(|| {
+                timed_cores.confine_this_thread();
+                run.in_turn(&timed, in_memory);
+            });
+            other_cores.confine_this_thread();
+            scope.spawn(|| {
+                cores::give_way_to_others();
+                run.in_turn(&untimed, &on_disk);
+            });
+            building.join().expect("a stage does not panic");
             run.side_by_side(&clients, in_memory);
             run.in_turn(&last, &on_disk);
-            run.in_turn(&untimed, &on_disk);
-            timed.join().expect("a stage does not panic")
-        })?;
+        });
     }
 
     let failures = run.failures.into_inner()?;
