@@ -17,7 +17,7 @@ use crate::{acceptance, console, install, open_bugs, python, root_shell, rust_te
 /// With fewer, the smaller share could not carry one cluster.
 const CORES_TO_SHARE_MIN: usize = 12;
 /// The timed tests' share of the work, so that they end when the others do.
-const TIMED_PERCENT: usize = 63;
+const TIMED_PERCENT: usize = 60;
 
 /// A name, and the work.
 type Stage<'a> = (&'a str, &'a (dyn Fn(&Shell) -> Result<()> + Sync));
