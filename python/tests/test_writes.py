@@ -263,3 +263,23 @@ def test_a_call_after_the_end_of_the_window_is_refused(start: Callable[..., Clus
         client.write([Insert(3, 4, time=9_000_000)])
     status = client.status()
     assert status.window_end and (status.edges, status.window_end.until) == (48, 12 * 86_400)
+
+
+@pytest.mark.parametrize("as_frame", [False, True])
+def test_the_command_that_a_refusal_names_lets_in_every_batch_of_the_write(
+    start: Callable[..., Cluster], as_frame: bool
+) -> None:
+    url = start("--window", "7d", "--take-old-calls=false").urls[0]
+    client, times = Client(url, patience=PATIENCE), range(1_600_000_000, 1_600_025_000)
+
+    def write() -> None:
+        if as_frame:
+            client.write_calls(pd.DataFrame({"src": times, "dst": 1, "time": times}))
+        else:
+            client.write(Insert(time, 1, time=time) for time in times)
+
+    with pytest.raises(Refused) as refusal:
+        write()
+    subprocess.check_call([BINARY, *str(refusal.value).split("`")[1].split()[1:], "--url", url])
+    write()
+    assert client.status().edges == len(times)

@@ -32,8 +32,8 @@ from .answers import (
     Suspects,
     Written,
 )
-from .errors import IncompleteWarning, LateWarning, RepeatsWarning, TidewaterError
-from .updates import Clear, Flag, MarkState, OnlyIf, Unflag, Update, _as_row
+from .errors import IncompleteWarning, LateWarning, Refused, RepeatsWarning, TidewaterError
+from .updates import Clear, Flag, Insert, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -133,9 +133,11 @@ class Client:
             rows = [{"source": source, "seq": seq, **_as_row(row)} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
-        return self._write(
-            batch, "application/json", len(listed), source, first_seq, {"reason": reason, "imported": imported}
-        )
+        def latest() -> int | None:
+            return max((it.time for it in listed if isinstance(it, Insert) and it.time is not None), default=None)
+
+        query: Query = {"reason": reason, "imported": imported}
+        return self._write(batch, "application/json", len(listed), latest, source, first_seq, query)
 
     def write_calls(
         self,
@@ -159,7 +161,10 @@ class Client:
         def batch(start: int, source: str, first_seq: int) -> bytes:
             return tables._as_csv(checked.slice(start, BATCH_UPDATES_MAX), source, first_seq)
 
-        return self._write(batch, "text/csv", checked.num_rows, source, first_seq, {"imported": imported})
+        def latest() -> int | None:
+            return tables._latest_time(checked)
+
+        return self._write(batch, "text/csv", checked.num_rows, latest, source, first_seq, {"imported": imported})
 
     def flag(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Marks subscribers as known fraud. With `only_if`, only those in that state when the mark is applied."""
@@ -317,6 +322,7 @@ class Client:
         batch: Encoder,
         media_type: str,
         count: int,
+        latest: Callable[[], int | None],
         source: str | None,
         first_seq: int | None,
         query: Query,
@@ -340,6 +346,8 @@ class Client:
                 repeats += 0 if source is None else answer.repeats
         except TidewaterError as error:
             error._place(saved, sent, count)
+            if isinstance(error, Refused) and error.row is not None:
+                error._advise_for(latest)
             raise
         except BaseException as error:
             doubt = f", and the next {sent} may have been saved" if sent else ""

@@ -1,6 +1,8 @@
 """Why a request failed. For one that was retried, this is why the last attempt did."""
 
 import re
+import time
+from collections.abc import Callable
 
 
 class TidewaterError(Exception):
@@ -53,6 +55,14 @@ class Refused(TidewaterError):
             self.row += saved
             self.detail = re.sub(r"^row \d+", f"row {self.row}", self.detail)
         self.args = (self.status, self.detail, self.row)
+
+    def _advise_for(self, latest: Callable[[], int | None]) -> None:
+        """Makes the gateway's advice on dates, which suits one batch, suit a write whose calls go up to `latest`."""
+        advice = re.search(r"`tidewater (?:advance|up --until) (\d[\dT:-]+Z)", self.detail)
+        if advice and advice[1] < (dated := time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(latest() or 0))):
+            note = ". The command has the latest date of the whole write. Leave out any call that is a window older"
+            self.detail = self.detail[: advice.start(1)] + dated + self.detail[advice.end(1) :] + note
+            self.args = (self.status, self.detail, self.row)
 
     @property
     def is_temporary(self) -> bool:

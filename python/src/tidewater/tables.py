@@ -8,6 +8,7 @@ import msgspec
 import msgspec.inspect
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 
@@ -95,6 +96,11 @@ def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -
     if durations is not None and not pa.types.is_duration(durations.type):
         _ensure_seconds(columns["duration"])
     return pa.table(columns)
+
+
+def _latest_time(calls: pa.Table) -> int | None:
+    latest: int | None = pyarrow.compute.max(calls["time"]).as_py()
+    return latest
 
 
 def _ensure_seconds(durations: pa.ChunkedArray) -> None:
