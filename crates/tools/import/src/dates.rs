@@ -3,14 +3,20 @@
 //! A file is known by its good rows, and must stay the same file as the window moves. So a row that is too old is a good
 //! row, which is sent as no call. One that is dated after the window's end is a bad row, and stays one.
 
-use anyhow::{Result, bail};
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
-use tidewater_model::{Bounds, OutOfBounds, Time};
+use tidewater_model::{Bounds, OutOfBounds, Time, Window, date};
 use tidewater_records::TimeFormat;
 
 use super::file::{CheckedFile, EarlyRows, Rules};
 use super::known::KnownFiles;
 use super::search::Probes;
+
+/// A window with fewer calls than this shows nothing about where the last one should end.
+const TELLING_CALLS_MIN: u64 = 100;
 
 /// Reads a time on the command line.
 pub fn parse_time(text: &str) -> Result<Time, &'static str> {
@@ -63,10 +69,59 @@ pub fn ensure_not_all_old(files: &[CheckedFile], known: &KnownFiles, bounds: Bou
     if files.iter().all(|file| file.summary().counted_rows() == 0)
         && let Some((rows, latest)) = unsent.reduce(|one, other| (one.0 + other.0, one.1.max(other.1)))
     {
-        let why = bounds.explain(OutOfBounds::Old, latest);
-        bail!("all {} calls are older than the window. The latest is {why}", HumanCount(rows));
+        let all_old = format!("all {} calls are older than the window", HumanCount(rows));
+        // Whoever follows the advice cannot move the window back, so it must not rest on a few stray rows.
+        match latest_row(files, bounds.window, latest)?.1 {
+            None => bail!("{all_old}. The latest is {}", bounds.explain(OutOfBounds::Old, latest)),
+            Some(doubt) => bail!(
+                "{all_old}. If it were moved to them, {doubt}. The last row of that fuller window is {}",
+                bounds.explain(OutOfBounds::Old, doubt.fullest.1)
+            ),
+        }
     }
     Ok(())
+}
+
+/// A window that ended at the latest row would have under half of the calls that it has at its fullest.
+pub struct DoubtfulEnd {
+    /// How many calls it would have, and where it would end.
+    latest: (u64, Time),
+    fullest: (u64, Time),
+}
+
+impl fmt::Display for DoubtfulEnd {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [(rows, end), (most, fullest)] =
+            [self.latest, self.fullest].map(|(rows, end)| (HumanCount(rows), date(end)));
+        write!(
+            formatter,
+            "the window would end at the latest row, {end}, and have only about {rows} calls, where the one that ends at \
+             {fullest} has {most}. Some dates may be wrong"
+        )
+    }
+}
+
+/// The latest time up to `time_max` that a row has, and whether a few wrong dates may be what has taken it there.
+pub fn latest_row(files: &[CheckedFile], window: Window, time_max: Time) -> Result<(Time, Option<DoubtfulEnd>)> {
+    let grain = window.length().div_ceil(100);
+    // For each grain of time: how many rows it has, and the latest of their times.
+    let mut grains = BTreeMap::<Time, (u64, Time)>::new();
+    for file in files {
+        file.read_batches(|batch| {
+            for time in batch.iter().map(|row| row.call.time).filter(|&time| time <= time_max) {
+                let (rows, latest) = grains.entry(time / grain).or_default();
+                (*rows, *latest) = (*rows + 1, time.max(*latest));
+            }
+            Ok(())
+        })?;
+    }
+    let rows_up_to = |end: Time| -> u64 {
+        grains.range(end.saturating_sub(window.length()) / grain..=end / grain).map(|(_, (rows, _))| rows).sum()
+    };
+    let windows = Vec::from_iter(grains.values().map(|&(_, end)| (rows_up_to(end), end)));
+    let (&latest, &fullest) = windows.last().zip(windows.iter().max()).context("no row has a time")?;
+    let is_doubtful = fullest.0 >= TELLING_CALLS_MIN && 2 * latest.0 < fullest.0;
+    Ok((latest.1, is_doubtful.then_some(DoubtfulEnd { latest, fullest })))
 }
 
 /// Whether the file has only old calls, and the cluster has had no part of it. It is then not to become known, or a second

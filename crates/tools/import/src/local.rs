@@ -1,6 +1,5 @@
 //! The calls that an empty cluster would take from some files, for the commands that need no cluster.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -22,8 +21,6 @@ use super::{check, dates, edits, refusals};
 
 /// A row that is further ahead of this machine's clock has a wrong date, whatever its zone.
 const CLOCK_LEAD_MAX: Time = 24 * 3600;
-/// A window with fewer calls than this shows nothing about where the last one should end.
-const TELLING_CALLS_MIN: u64 = 100;
 
 /// What `import` would be told of the same files.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -152,33 +149,11 @@ fn check_in_window(paths: Vec<PathBuf>, rules: Rules, window: Window, until: Opt
 /// The latest time up to `time_max` that a row has. It fails if the window would then have under half of the calls that it
 /// has at its fullest, since a few wrong dates may be what has taken it there.
 fn find_end(files: &[CheckedFile], window: Window, time_max: Time) -> Result<Time> {
-    let grain = window.length().div_ceil(100);
-    // For each grain of time: how many rows it has, and the latest of their times.
-    let mut grains = BTreeMap::<Time, (u64, Time)>::new();
-    for file in files {
-        file.read_batches(|batch| {
-            for time in batch.iter().map(|row| row.call.time).filter(|&time| time <= time_max) {
-                let (rows, latest) = grains.entry(time / grain).or_default();
-                (*rows, *latest) = (*rows + 1, time.max(*latest));
-            }
-            Ok(())
-        })?;
+    let (end, doubt) = dates::latest_row(files, window, time_max)?;
+    match doubt {
+        Some(doubt) => bail!("{doubt}, so say where it ends with --until TIME"),
+        None => Ok(end),
     }
-    let rows_up_to = |end: Time| -> u64 {
-        grains.range(end.saturating_sub(window.length()) / grain..=end / grain).map(|(_, (rows, _))| rows).sum()
-    };
-    let windows = Vec::from_iter(grains.values().map(|&(_, end)| (rows_up_to(end), end)));
-    let (&(rows, end), &(most, fullest)) = windows.last().zip(windows.iter().max()).context("no row has a time")?;
-    ensure!(
-        most < TELLING_CALLS_MIN || 2 * rows >= most,
-        "the window would end at the latest row, {}, and have only about {} calls, where the one that ends at {} has {}. \
-         Some dates may be wrong, so say where it ends with --until TIME",
-        date(end),
-        HumanCount(rows),
-        date(fullest),
-        HumanCount(most)
-    );
-    Ok(end)
 }
 
 fn has_times(file: &CheckedFile) -> bool {
