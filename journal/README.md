@@ -85,6 +85,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [admission](admission.md) | One door for every write, and a memory limit that is a limit |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
 | [until](until.md) | Why an operator says where the window ends, and other dates are refused |
+| [until-on-trial](until-on-trial.md) | An attempt to break that rule with races, upgrades and its own advice |
 | [leaps](leaps.md) | Why a few calls with wrong dates used to wait. It is superseded by [until](until.md) |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [drill](drill.md) | An hour through failures of every role: its commands, its rehearsals, and where the stalls went |

@@ -48,7 +48,7 @@ It costs one append in a cluster's life. The scenario `moved-window` plays the r
 
 - **Old is judged for each caller.** A call lasts up to a step longer than the window. Refusing all that are a window old would be simpler to state, but an import would then differ from the window's definition.
 - **A retry is never refused.** If a refused batch has only ids that have been seen, it is acknowledged. Otherwise a writer that lost its answer just before an `advance` would give up calls that count.
-- **An importer's rows age while it sends them.** It leaves out the old ones, and passes `trust_times`, which now only means that. `bench` and the checker pass it too, so they work on any cluster.
+- **An importer's rows age while it sends them.** It leaves out the old ones, and passes `take_old_calls` with each request. At first that was `trust_times`, which [let history in unnoticed](until-on-trial.md). `bench` and the checker pass it too, so they work on any cluster.
 - **A date in the future is refused once there are calls.** One mistyped year would refuse every punctual call for good.
 - **`take_old_calls` has a control record of its own.** In `Settings` it would have changed the layout of five kinds of record, and the checksum of every coordinator's last start.
 - **A backup has the window's end, unless it stops early.** Whoever goes back to a position may be undoing the very `advance`.

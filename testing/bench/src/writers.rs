@@ -173,7 +173,7 @@ async fn send_until_acknowledged(state: Arc<SessionState>, batch: Batch, due_tim
     let client = state.client().with_patience(Duration::ZERO);
     let sent = state.now();
     let position = loop {
-        match client.write_trusting_times(&batch).await {
+        match client.write_taking_old_calls(&batch).await {
             Err(error) if error.is_temporary() => state.recorder().second(state.now()).refused_writes += 1,
             outcome => break outcome?,
         }

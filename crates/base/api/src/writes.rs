@@ -19,7 +19,7 @@ pub struct BatchAcknowledgement {
     /// Its place in the log. Pass it as `min_cutoff` to read results that include it.
     pub position: u64,
     /// How many of its inserts are known to have left the window already, and so have no effect. Only
-    /// `take_old_calls` and `trust_times` let such calls in. Left out if none.
+    /// `take_old_calls`, the cluster's or the request's, lets such calls in. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub late: u64,
     /// In a cluster that runs `recent`, how many of its calls with fields are known to have ended over an hour before
@@ -86,9 +86,10 @@ pub struct ImportEnd {
 pub struct PartOfImport {
     /// The position that `/v1/imports/begin` answered with.
     pub import: Option<u64>,
-    /// The sender has left out the calls that are older than the window. Any that have become so since are then taken.
+    /// Takes calls that are older than the window, like the setting of this name. It is for a sender that has left those
+    /// out, so that none is refused for having aged since.
     #[serde(default)]
-    pub trust_times: bool,
+    pub take_old_calls: bool,
 }
 
 /// Says what is to become of a write's calls that an imported file may have brought too.

@@ -98,9 +98,7 @@ impl Bounds {
     /// Why a call at `time` is not taken, and what to do if its date is right. The text follows a subject such as
     /// "this call is" or "900 rows are". For several calls give the latest time, since the advice then suits them all.
     pub fn explain(&self, why: OutOfBounds, time: Time) -> String {
-        let (dated, until) = (date(time), date(self.until));
-        let end = if self.is_now { format!("now ({until})") } else { format!("at {until}") };
-        let length = humantime::format_duration(Duration::from_secs(self.window.length().into()));
+        let (dated, until, end, length) = (date(time), date(self.until), self.end(), self.length());
         match why {
             OutOfBounds::After if self.is_now => format!(
                 "dated {dated}, over {} s ahead of the cluster's clock ({until}); check the sender's clock and time zone",
@@ -114,7 +112,7 @@ impl Bounds {
                 "dated {dated}, before the window of {length} that ends {end}. To have the window of this empty cluster \
                  end at that date, run `tidewater advance {dated}`"
             ),
-            OutOfBounds::Old if self.stream_time > self.time_max() => format!(
+            OutOfBounds::Old if self.is_now && self.stream_time > self.time_max() => format!(
                 "dated {dated}, before the window of {length}, which a call has moved to {} while the clocks were wrong. \
                  It cannot move back, so start a new cluster, or restore a backup from before then",
                 date(self.stream_time)
@@ -122,9 +120,30 @@ impl Bounds {
             OutOfBounds::Old => format!(
                 "dated {dated}, before the window of {length} that ends {end}, and would count for nothing. A window \
                  that has had calls cannot move back, so for history start a new cluster with `tidewater up --until \
-                 {dated}`"
+                 {dated} --window {length} --dir NEW`"
             ),
         }
+    }
+
+    /// The same for old calls that are sent with newer ones. A window that was moved to the former would refuse the latter.
+    pub fn explain_old_among_newer(&self, time: Time) -> String {
+        format!(
+            "dated {}, before the window of {} that ends {}, and would count for nothing. Send the others without such \
+             calls. A replay of more than a window needs a cluster with --take-old-calls",
+            date(time),
+            self.length(),
+            self.end()
+        )
+    }
+
+    fn end(&self) -> String {
+        let until = date(self.until);
+        if self.is_now { format!("now ({until})") } else { format!("at {until}") }
+    }
+
+    /// As `--window` takes it.
+    fn length(&self) -> String {
+        humantime::format_duration(Duration::from_secs(self.window.length().into())).to_string().replace(' ', "")
     }
 }
 

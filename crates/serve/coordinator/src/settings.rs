@@ -51,6 +51,9 @@ pub struct DateSettings {
 pub(crate) async fn begin_window(control: &Control, own: &Start, given: Option<Until>) -> Result<(), CoordinatorError> {
     let is_new = control.read(|state| state.epoch_number() == 0 && state.restoration().is_none());
     let is_due = own.configuration.settings.window.is_some() && !control.read(ControlState::is_being_restored);
+    // With calls the window cannot come back, so one mistyped year would refuse every punctual call for good.
+    let present = control.host().runtime.unix_time().as_secs();
+    let given = given.filter(|&until| is_new || !matches!(until, Until::Date(date) if u64::from(date) > present));
     if let Some(until) = given.or(is_new.then_some(Until::Now)).filter(|_| is_due) {
         control.begin_window_at(WindowEnd { until, has_calls: !is_new }).await?;
     }

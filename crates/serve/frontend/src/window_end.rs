@@ -84,7 +84,8 @@ impl Reader {
                 && let Ok(summary) = self.summary(wanted(log_end)).await
             {
                 let present = self.0.clock.await_likely_time().await;
-                let end = WindowEnd::inferred(summary.value.stream_time, window, noted.unwrap_or(present).min(present));
+                let last_ran = noted.unwrap_or(present).min(present);
+                let end = WindowEnd::inferred(summary.value.stream_time, summary.value.edges(), window, last_ran);
                 control.begin_window_at(end).await?;
             } else {
                 host.runtime.sleep(RETRY_PAUSE).await;

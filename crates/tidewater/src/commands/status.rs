@@ -175,17 +175,20 @@ fn stream_time(status: &Status) -> String {
 
 /// Says which calls an earlier release has left waiting, and how to get back a graph that its leap has ended.
 fn leaps(status: &Status) -> String {
+    // A window that ends now cannot be given a date any more.
+    let end = status.window_end.filter(|end| !end.is_now).map(|end| end.until);
+    let reaching = |time| end.map_or(Until::Now, |end| Until::Date(end.max(time)));
     let waiting = status.waiting_calls.map(|calls| {
         format!(
             "; WAITING: {} {}, dated {} or later, too far ahead to count yet. If that is right, run `tidewater advance {}`",
             HumanCount(calls.count),
             if calls.count == 1 { "call" } else { "calls" },
             date(calls.earliest),
-            date(calls.latest)
+            reaching(calls.latest)
         )
     });
     let leap = status.position_before_leap.map(|position| {
-        let until = status.window_end.filter(|end| !end.is_now).map_or(Until::Now, |end| Until::Date(end.until));
+        let until = reaching(0);
         format!(
             "; LEAPT, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
              and otherwise free the old graph with `tidewater advance {until} --forget-leaps`"

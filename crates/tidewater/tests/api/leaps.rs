@@ -20,11 +20,15 @@ const OPTIONS: [&str; 4] =
 
 /// The release's cluster, resumed, and the folder with the edges that the release exported.
 async fn upgraded() -> (Cluster, TempDir) {
+    upgraded_with(&[]).await
+}
+
+async fn upgraded_with(more: &[&str]) -> (Cluster, TempDir) {
     let (sample, folder) = (TempDir::new().unwrap(), TempDir::with_prefix("tidewater-test-").unwrap());
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/leaps/stored.tar.xz");
     assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&sample).status().unwrap().success());
     fs::rename(sample.path().join("folder"), &folder).unwrap();
-    let cluster = Cluster::start_in(folder, BINARY, &OPTIONS);
+    let cluster = Cluster::start_in(folder, BINARY, &[&OPTIONS, more].concat());
     await_position(&cluster, 0).await;
     (cluster, sample)
 }
@@ -69,6 +73,18 @@ async fn its_calls_wait_in_plain_sight_and_through_a_crash_until_the_window_is_a
         assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), waiting);
     }
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
+}
+
+#[tokio::test]
+async fn the_command_that_its_status_names_releases_the_calls_wherever_the_window_ends() {
+    // A date in the future is passed over, since the window could never come back from there.
+    for (until, is_now) in [("--until=now", true), ("--until=2099-01-01", false)] {
+        let (cluster, _sample) = upgraded_with(&[until]).await;
+        let end = cluster.client().bounds().await.unwrap().unwrap();
+        assert!(end.is_now == is_now && (is_now || end.until == STREAM_TIME), "{end:?}");
+        wrong_dates::follow_advice(&cluster, &run(&cluster, &["status"]).unwrap());
+        assert_eq!(edges(&cluster).await.len(), 1);
+    }
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fastrand::Rng;
+use serde_json::json;
 use tidewater_client::{Error, Importer};
 use tidewater_model::{BATCH_UPDATES_MAX, BulkChunk, Import, Time, Until, date};
 use tidewater_testkit::dates::{WEEK, with_wrong_dates};
@@ -84,10 +85,14 @@ async fn calls_to(cluster: &Cluster, callee: u64) -> u64 {
     edges(cluster).await.iter().filter(|edge| edge[1] == callee).count() as u64
 }
 
-/// Runs the first command that a refusal names.
-fn follow_advice(cluster: &Cluster, said: &str) {
+/// The arguments of the first command that a message names.
+fn advice(said: &str) -> Vec<&str> {
     let command = said.split_once("`tidewater ").and_then(|(_, rest)| rest.split_once('`')).expect(said).0;
-    run(cluster, &Vec::from_iter(command.split(' '))).unwrap();
+    command.split(' ').collect()
+}
+
+pub(super) fn follow_advice(cluster: &Cluster, said: &str) {
+    run(cluster, &advice(said)).unwrap();
 }
 
 #[tokio::test]
@@ -140,6 +145,55 @@ async fn history_after_a_trial_call_is_refused_by_every_way_in_and_the_window_do
     assert!(run(&cluster, &["advance", "2020-09-20"]).unwrap_err().contains("cannot go back"));
     assert!(run(&cluster, &["advance", "2100-01-01"]).unwrap_err().contains("in the future"));
     assert_eq!(edges(&cluster).await.len(), 1);
+
+    let said = send(&cluster, Way::Batches, 1, &week()).await.unwrap_err();
+    let ["up", options @ .., "--dir", _] = &advice(&said)[..] else { panic!("it would resume this cluster: {said}") };
+    let new = start(&[options, &["--workers=1", "--take-old-calls=false"]].concat()).await;
+    send(&new, Way::Batches, 1, &week()).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_format_lets_in_a_date_that_is_out_of_bounds_for_a_loader_that_trusts_its_times() {
+    let cluster = start_for_history(&OPTIONS[2..]).await;
+    let bodies = |time: Time| {
+        let call = json!({"source": "json", "seq": time, "op": "insert", "src": 1, "dst": 2, "time": time});
+        let csv = format!("source,seq,op,src,dst,weight,time\ncsv,{time},insert,1,2,1,{time}\n");
+        [("application/json", json!({"updates": [call]}).to_string()), ("text/csv", csv)]
+    };
+    let (old, early) = (START - 30 * DAY, START + WEEK + 1);
+    for (query, time, status) in [
+        ("trust_times=true", old, 422),
+        ("trust_times=true", early, 422),
+        ("take_old_calls=true", early, 422),
+        ("take_old_calls=true", old, 200),
+    ] {
+        for (format, body) in bodies(time) {
+            let answer = post(&cluster, &format!("/v1/updates?{query}"), format, body).await;
+            assert_eq!(answer.status, status, "{query} at {time}: {}", answer.text());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_of_more_than_a_window_is_not_told_to_move_it_back_and_forth() {
+    let cluster = start(&OPTIONS).await;
+    for (way, callee) in WAYS[..3].iter().zip(1..) {
+        run(&cluster, &["advance", "now"]).unwrap();
+        let times = [START - 30 * DAY, START];
+        follow_advice(&cluster, &send(&cluster, *way, callee, &times).await.unwrap_err());
+        let said = send(&cluster, *way, callee, &times).await.unwrap_err();
+        assert!(said.contains("without such calls") && !said.contains("`tidewater"), "{way:?}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn one_stray_row_in_a_file_of_history_does_not_decide_where_its_window_is_to_end() {
+    let cluster = start(&OPTIONS).await;
+    let times = [&week()[..], &[START + 200 * DAY]].concat();
+    follow_advice(&cluster, &send(&cluster, Way::File, 1, &times).await.unwrap_err());
+    let outcome = send(&cluster, Way::File, 1, &times).await;
+    assert_eq!(calls_to(&cluster, 1).await, CALLS);
+    assert!(outcome.unwrap_err().contains("after the window's end"));
 }
 
 #[tokio::test]
@@ -190,7 +244,8 @@ async fn the_windows_end_outlasts_a_crash_a_rebuild_and_a_restore_but_an_earlier
         }
         cluster.resume(&["--workers=1", "--until=2020-09-20"]);
         assert_eq!(end(&cluster).await, advanced);
-        assert!(cluster.supervisor().output().contains("--until is only for a new cluster"));
+        let said = cluster.supervisor().output();
+        assert!(said.contains("--until is only for a new cluster") && !said.contains("tidewater advance"), "{said}");
     }
 }
 

@@ -319,12 +319,15 @@ async fn a_new_cluster_whose_clocks_are_all_far_ahead_refuses_punctual_calls_unt
 async fn once_wrong_clocks_have_dated_a_call_no_punctual_one_is_acknowledged_and_counts_for_nothing() {
     let site = Site::new("");
     let wrong = boot_alone(&site, YEAR).await;
+    let ahead = Batch::numbered(Source::new("ahead").unwrap(), 0, [hundred_calls(YEAR).updates[0].change]);
+    site.client().write(&ahead).await.unwrap();
     until(async || is_taken(&site, 1, None).await).await;
     drop(wrong);
 
     let _mended = boot_alone(&site, 0).await;
     until(async || site.client().advance(Until::Now).await.is_ok()).await;
-    await_edges(&site, 1).await;
+    await_edges(&site, 2).await;
+    site.client().write(&ahead).await.expect("a retry is never refused");
     let refusal = site.client().write(&hundred_calls(0)).await.unwrap_err().to_string();
     assert!(refusal.contains("while the clocks were wrong"), "{refusal}");
 }

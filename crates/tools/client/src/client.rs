@@ -662,7 +662,8 @@ impl Client {
     }
 }
 
-fn part_of(path: &str, PartOfImport { import, trust_times }: PartOfImport) -> String {
-    let import = import.map(|import| format!("&import={import}")).unwrap_or_default();
-    format!("{path}?trust_times={trust_times}{import}")
+fn part_of(path: &str, PartOfImport { import, take_old_calls }: PartOfImport) -> String {
+    let given = [import.map(|import| format!("import={import}")), take_old_calls.then(|| "take_old_calls=true".into())];
+    let query = Vec::from_iter(given.into_iter().flatten()).join("&");
+    if query.is_empty() { path.into() } else { format!("{path}?{query}") }
 }

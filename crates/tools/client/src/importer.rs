@@ -17,7 +17,7 @@ const HELD_BACK_AFTER: Duration = Duration::from_secs(3);
 pub struct Importer {
     client: Client,
     import: Import,
-    trust_times: bool,
+    take_old_calls: bool,
     rows_sent: AtomicU64,
     /// The position of the declaration, while the import is open.
     began: Mutex<Option<Position>>,
@@ -29,15 +29,21 @@ impl Importer {
         Self {
             client: client.clone(),
             import,
-            trust_times: false,
+            take_old_calls: false,
             rows_sent: AtomicU64::new(0),
             began: Mutex::default(),
         }
     }
 
     /// For rows that were within the cluster's [bounds](Client::bounds). None is then refused for having aged since.
+    pub fn taking_old_calls(self) -> Self {
+        Self { take_old_calls: true, ..self }
+    }
+
+    /// Has no effect.
+    #[deprecated = "no row can move the window any more; say where it ends with `Client::advance`"]
     pub fn trusting_times(self) -> Self {
-        Self { trust_times: true, ..self }
+        self
     }
 
     /// Returns once the whole batch is durable.
@@ -64,7 +70,7 @@ impl Importer {
         rows: u64,
         write: impl Fn(Client, PartOfImport) -> Write,
     ) -> Result<Position, Error> {
-        let import = PartOfImport { import: Some(self.begin().await?), trust_times: self.trust_times };
+        let import = PartOfImport { import: Some(self.begin().await?), take_old_calls: self.take_old_calls };
         let position = match write(self.client.with_patience(HELD_BACK_AFTER), import).await {
             Err(error) if error.is_temporary() => {
                 if matches!(&error, Error::Refused(problem) if problem.status == 429) {

@@ -55,7 +55,7 @@ impl CallWriter<'_> {
     /// The entries must be [one batch's](batch_ranges). The marks are logged in one record with their own ids.
     pub async fn try_write(self, entries: &mut [Entry], marks: &[SourceChange]) -> Result<Outcome, Error> {
         // Old calls have been left out, and one that has aged since is no reason to refuse the rest.
-        let options = WriteOptions { imported: self.imported, trust_times: true, ..WriteOptions::default() };
+        let options = WriteOptions { imported: self.imported, take_old_calls: true, ..WriteOptions::default() };
         let mut imported = 0;
         for batch in batches(entries, marks) {
             match persist(|| self.client.write_with(&batch, options)).await {

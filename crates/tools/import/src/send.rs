@@ -79,7 +79,7 @@ pub async fn send(
 ) -> Result<Position> {
     let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
-    let importer = Importer::new(client, Import { sources, rows, latest }).trusting_times();
+    let importer = Importer::new(client, Import { sources, rows, latest }).taking_old_calls();
     let progress = progress_bar(rows, "Importing {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
     let (sender, mut receiver) = mpsc::channel(1);
     let (durable, rows_durable) = watch::channel(0);

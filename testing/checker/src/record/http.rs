@@ -41,7 +41,7 @@ impl Gateway {
     /// Sends updates as CSV, and gives their position.
     pub fn write(&self, csv: &str) -> Result<u64, Failure> {
         // Some calls are late on purpose, and a batch may be retried for longer than a short window.
-        self.log("/v1/updates?trust_times=true", csv)
+        self.log("/v1/updates?take_old_calls=true", csv)
     }
 
     /// Closes a source's ids below a number, and gives the position of that.

@@ -104,7 +104,7 @@ pub struct Leader {
     completing: Option<PendingRecord>,
     /// Set while that completion expects the next declaration.
     pairing: Option<Rendezvous>,
-    /// The tasks that are logging the last checkpoint, meeting and holds for leaps.
+    /// The tasks that are logging the last checkpoint and meeting.
     committing: Option<Task>,
     meeting: Option<Task>,
     waited: Duration,

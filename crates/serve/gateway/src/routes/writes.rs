@@ -37,13 +37,22 @@ use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
 use crate::writes::{CallDates, Dating, Kind, Logged, RecentEnds, UnloggedChunks, Write, Writes};
 
+/// Earlier releases' loaders send this with history, which a window that ends now must still refuse.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+#[expect(dead_code, reason = "it is named only so that it is not refused")]
+struct TrustTimes {
+    /// Has no effect. Say where the window ends with `/v1/admin/advance`.
+    trust_times: Option<bool>,
+}
+
 /// Write a batch of updates
 ///
 /// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once, and
 /// `repeats` counts those that had been used. A new call within the span of an imported file gets 409, unless `imported`
 /// says what is to become of it.
 /// The role `analyst` may send flags, and only `writer` may insert or expire.
-#[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason, ImportedRule),
+#[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason, ImportedRule, TrustTimes),
     request_body(
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`, \
             which `,duration,kind,answered,imei,cell` may follow.",
@@ -57,7 +66,7 @@ pub async fn updates(
     State(security): State<Arc<Security>>,
     (State(pins), State(numbering)): (State<Arc<Pins>>, State<Arc<Numbering>>),
     Extension(caller): Extension<Caller>,
-    (Query(PartOfImport { import, trust_times }), Query(MarkReason { reason }), Query(ImportedRule { imported })): (
+    (Query(PartOfImport { import, take_old_calls }), Query(MarkReason { reason }), Query(ImportedRule { imported })): (
         Query<PartOfImport>,
         Query<MarkReason>,
         Query<ImportedRule>,
@@ -69,7 +78,7 @@ pub async fn updates(
     let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
     let (token, is_feed) = (caller.name.clone(), caller.is_feed);
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
-    let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, trust_times));
+    let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, take_old_calls));
     let runs_recent = RecentEnds::are_wanted(&cluster);
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
@@ -175,14 +184,14 @@ pub async fn store_chunk(
 /// Log a stored chunk
 ///
 /// This applies those of its rows whose ids are new. Workers read them from the store, and the log keeps a copy.
-#[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport, ImportedRule), request_body = StoredChunk,
+#[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport, ImportedRule, TrustTimes), request_body = StoredChunk,
     responses((status = OK, description = "Durable", body = BatchAcknowledgement)),
 )]
 pub async fn log_chunk(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
-    Query(PartOfImport { import, trust_times }): Query<PartOfImport>,
+    Query(PartOfImport { import, take_old_calls }): Query<PartOfImport>,
     Query(ImportedRule { imported }): Query<ImportedRule>,
     headers: HeaderMap,
     body: Upload,
@@ -201,7 +210,7 @@ pub async fn log_chunk(
     writer.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
-    let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, trust_times));
+    let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, take_old_calls));
     let (mut chunk, ends, call_records, recent_ends, dates) =
         offload(move || describe(chunk, &object, clock, sketch_key, dating)).await??;
     chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_frontend::{Dates, Wanted};
-use tidewater_model::{Batch, Change, Edge, OutOfBounds, Time, date};
+use tidewater_model::{Batch, Bounds, Change, Edge, OutOfBounds, Time, date};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::sources::Intent;
 use tokio::time::timeout;
@@ -18,13 +18,15 @@ pub struct Dating {
     has_window: bool,
     /// With a window, `None` only until the first superstep after an upgrade or a restore has shown where that ends.
     dates: Option<Dates>,
-    trust_times: bool,
+    take_old_calls: bool,
 }
 
 /// How the calls of one write lie to the window.
 pub struct CallDates {
     dating: Dating,
     has_calls: bool,
+    /// Whether some are not too old. No end of the window may then suit them all.
+    has_newer: bool,
     /// How many have left the window already, and are taken all the same.
     pub late: u64,
     /// Those that are out of bounds in the same way as the first that is.
@@ -41,10 +43,10 @@ struct Refused {
 }
 
 impl Dating {
-    /// The cluster must have started. If its sender `trust_times`, no call is refused for being old.
-    pub fn now(cluster: &Cluster, trust_times: bool) -> Self {
+    /// The cluster must have started. With `take_old_calls`, no call is refused for being old.
+    pub fn now(cluster: &Cluster, take_old_calls: bool) -> Self {
         let dates = cluster.connected().and_then(|reader| reader.dates());
-        Self { has_window: cluster.window().is_some(), dates, trust_times }
+        Self { has_window: cluster.window().is_some(), dates, take_old_calls }
     }
 
     pub fn judge_batch(self, batch: &Batch) -> CallDates {
@@ -58,11 +60,13 @@ impl Dating {
     pub fn judge(self, calls: impl Iterator<Item = (usize, Edge)>) -> CallDates {
         let mut calls = calls.filter(|(_, call)| call.src != call.dst).peekable();
         let has_calls = self.has_window && calls.peek().is_some();
-        let (mut late, mut refused) = (0, None);
+        let (mut late, mut has_newer, mut refused) = (0, false, None);
         if let Some(Dates { mut bounds, .. }) = self.dates {
-            bounds.take_old_calls |= self.trust_times;
+            bounds.take_old_calls |= self.take_old_calls;
             for (row, call @ Edge { src, time, .. }) in calls {
-                let Err(why) = bounds.judge(call) else {
+                let verdict = bounds.judge(call);
+                has_newer |= verdict != Err(OutOfBounds::Old);
+                let Err(why) = verdict else {
                     late += u64::from(!bounds.window.counts(src, time, bounds.stream_time));
                     continue;
                 };
@@ -73,7 +77,7 @@ impl Dating {
                 }
             }
         }
-        CallDates { dating: self, has_calls, late, refused }
+        CallDates { dating: self, has_calls, has_newer, late, refused }
     }
 }
 
@@ -90,10 +94,16 @@ impl CallDates {
             return Err(if known { moved() } else { Refusal::unavailable(why) });
         };
         let Some(refused) = self.refused else { return Ok(()) };
+        let refusal = || refused.refusal(bounds, self.has_newer);
         if refused.why == OutOfBounds::After && bounds.is_now {
             // The sender may be right, and must then try again and not give the call up.
-            let is_disputed = refused.first_time <= dates.disputed_max;
-            return Err(if is_disputed { clocks_in_doubt(bounds.time_max()) } else { refused.refusal(dates) });
+            if refused.first_time <= dates.disputed_max {
+                return Err(clocks_in_doubt(bounds.time_max()));
+            }
+            // Otherwise it may be the retry of calls that an earlier release, or clocks that were ahead, have let in.
+            if refused.latest > bounds.stream_time {
+                return Err(refusal());
+            }
         }
         // An operator may just have moved the window's end through another gateway.
         reader.with_common_floor(Wanted { wait: Duration::ZERO, ..Wanted::default() }).await?;
@@ -103,7 +113,7 @@ impl CallDates {
         }
         let end = cluster.update_log().await?.end_hint().await?;
         let (_, repeats) = cluster.outcomes().await?.look(end, |sources| sources.repeats_in(intent)).await?;
-        if repeats == intent.id_count() { Ok(()) } else { Err(refused.refusal(dates)) }
+        if repeats == intent.id_count() { Ok(()) } else { Err(refusal()) }
     }
 
     /// To be called last before the write is logged, since a cluster's first calls keep its window from going back.
@@ -116,12 +126,16 @@ impl CallDates {
 }
 
 impl Refused {
-    fn refusal(self, Dates { bounds, .. }: Dates) -> Refusal {
+    fn refusal(self, bounds: Bounds, has_newer: bool) -> Refusal {
         let subject = match self.calls - 1 {
             0 => "this call is".into(),
             others => format!("this call and {others} more are refused, of which the latest is"),
         };
-        Refusal::bad_row(self.first_row, format!("{subject} {}", bounds.explain(self.why, self.latest)))
+        let why = match self.why {
+            OutOfBounds::Old if has_newer => bounds.explain_old_among_newer(self.latest),
+            why => bounds.explain(why, self.latest),
+        };
+        Refusal::bad_row(self.first_row, format!("{subject} {why}"))
     }
 }
 

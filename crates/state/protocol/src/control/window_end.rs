@@ -29,8 +29,8 @@ pub struct WindowEnd {
 #[allow(missing_docs)]
 pub enum AdvanceError {
     #[error(
-        "the window's end is {from}, and it has had calls, so it cannot go back. For history, start a new cluster with \
-         `tidewater up --until {to}`"
+        "the window's end is {from}, and it has had calls, so it cannot go back. For history, give a new cluster \
+         `--until {to}`"
     )]
     Back { from: Until, to: Until },
     #[error("{} is in the future, and the window could never come back from there. For live calls, give `now`", date(*.0))]
@@ -40,10 +40,12 @@ pub enum AdvanceError {
 impl WindowEnd {
     /// For a cluster that has none logged: one of an earlier release, or from a backup up to some position. It follows
     /// the present only if it did when it last ran. Otherwise the next call's date could end the graph.
-    pub fn inferred(stream: StreamTime, window: Time, last_ran: Time) -> Self {
+    pub fn inferred(stream: StreamTime, edges: u64, window: Time, last_ran: Time) -> Self {
+        // A loader that had no times may have given every call the time 0.
+        let is_empty = stream.time == 0 && edges == 0;
         let is_live = stream.is_live || last_ran.saturating_sub(stream.time) <= stride(window).max(LIVE_LAG_MIN);
-        let until = if is_live || stream.time == 0 { Until::Now } else { Until::Date(stream.time) };
-        Self { until, has_calls: stream.time > 0 || stream.waiting.is_some() }
+        let until = if is_live || is_empty { Until::Now } else { Until::Date(stream.time) };
+        Self { until, has_calls: !is_empty || stream.waiting.is_some() }
     }
 
     /// Where it is after an operator's order.
@@ -157,10 +159,10 @@ mod tests {
 
     #[test]
     fn an_earlier_releases_cluster_follows_the_present_only_if_it_did_or_has_no_calls() {
-        let until = |time, is_live| {
-            WindowEnd::inferred(StreamTime { time, is_live, ..StreamTime::default() }, 7_000, PRESENT).until
+        let until = |time, edges, is_live| {
+            WindowEnd::inferred(StreamTime { time, is_live, ..StreamTime::default() }, edges, 7_000, PRESENT).until
         };
-        assert_eq!([until(0, false), until(5, true), until(PRESENT - 700, false)], [Until::Now; 3]);
-        assert_eq!(until(PRESENT - 701, false), Until::Date(PRESENT - 701));
+        assert_eq!([until(0, 0, false), until(5, 1, true), until(PRESENT - 700, 1, false)], [Until::Now; 3]);
+        assert_eq!([until(PRESENT - 701, 1, false), until(0, 1, false)], [PRESENT - 701, 0].map(Until::Date));
     }
 }

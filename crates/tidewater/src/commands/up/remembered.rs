@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use tidewater_cluster::control::Control;
+use tidewater_model::Time;
 use tidewater_settings::{Settings, Written};
 
 use super::folder::Folder;
@@ -35,10 +37,10 @@ pub fn explain_until(settings: &Settings, control: &Control) {
     if let Some((given, logged)) = settings.engine.until.as_ref().zip(control.read(|state| state.window_end()))
         && given.0 != logged.until
     {
-        tracing::warn!(
-            "--until is only for a new cluster, and this one's window ends at `{}`. To move that, run `tidewater advance {}`",
-            logged.until,
-            given.0
-        );
+        let present = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as Time);
+        let way =
+            logged.advanced(given.0, present).map(|_| format!(". To move that, run `tidewater advance {}`", given.0));
+        let (end, way) = (logged.until, way.unwrap_or_default());
+        tracing::warn!("--until is only for a new cluster, and this one's window ends at `{end}`{way}");
     }
 }

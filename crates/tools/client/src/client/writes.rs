@@ -16,7 +16,7 @@ pub struct WriteOptions<'a> {
     /// [fails](Error::meets_a_file).
     pub imported: Imported,
     /// Its calls were within the [bounds](Client::bounds), so none is to be refused for having aged since.
-    pub trust_times: bool,
+    pub take_old_calls: bool,
     /// Why its flags, clears and unflags are made. Each mark keeps this, as does the audit log.
     pub reason: Option<&'a str>,
 }
@@ -60,8 +60,8 @@ impl Client {
     }
 
     /// The same for a batch whose calls were within the [bounds](Self::bounds). None is refused for having aged since.
-    pub async fn write_trusting_times(&self, batch: &Batch) -> Result<Position, Error> {
-        Ok(self.write_with(batch, WriteOptions { trust_times: true, ..WriteOptions::default() }).await?.position)
+    pub async fn write_taking_old_calls(&self, batch: &Batch) -> Result<Position, Error> {
+        Ok(self.write_with(batch, WriteOptions { take_old_calls: true, ..WriteOptions::default() }).await?.position)
     }
 
     /// The same for a batch with flags, clears or unflags. Each mark keeps the reason, as does the audit log.
@@ -76,7 +76,7 @@ impl Client {
     }
 
     pub(crate) async fn write_as(&self, batch: &Batch, part: PartOfImport) -> Result<Position, Error> {
-        let options = WriteOptions { trust_times: part.trust_times, ..WriteOptions::default() };
+        let options = WriteOptions { take_old_calls: part.take_old_calls, ..WriteOptions::default() };
         Ok(self.post_batch(batch, part.import, options).await?.position)
     }
 
@@ -84,9 +84,9 @@ impl Client {
         &self,
         batch: &Batch,
         import: Option<Position>,
-        WriteOptions { imported, trust_times, reason }: WriteOptions<'_>,
+        WriteOptions { imported, take_old_calls, reason }: WriteOptions<'_>,
     ) -> Result<Written, Error> {
-        let path = part_of("/v1/updates", PartOfImport { import, trust_times });
+        let path = part_of("/v1/updates", PartOfImport { import, take_old_calls });
         let query = Query { imported: Some(imported).filter(|it| *it != Imported::Refuse), reason };
         let body = Record::Batch(batch.clone()).encode();
         let posting = self.session.post_counted(&path, &query, BINARY, body, ANSWER_LIMIT);
