@@ -55,7 +55,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [numbers-and-saved-files](numbers-and-saved-files.md) | Digits with two readings, numbers that are no Unix times, and files as people save them |
 | [files-on-all-cores](files-on-all-cores.md) | Decoding in blocks, a cache of phone numbers, and the reference in shards |
 | [exact-imports](exact-imports.md) | A key for every row, claims in the log, and taking a silent importer's turn away. Partly superseded by the next |
-| [refusing-imports](refusing-imports.md) | Edited files, other options and fields, reused ids, and rows outside the window |
+| [refusing-imports](refusing-imports.md) | Edited files, other options and fields, reused ids, and rows outside the window. Partly superseded by the next |
+| [imports-as-daily-jobs](imports-as-daily-jobs.md) | What jobs still lost or doubled, weights and fields in the index, and why handsets have no rule by arithmetic |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |
 | [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole |

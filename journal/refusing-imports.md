@@ -1,6 +1,6 @@
 # An import that never decides in silence
 
-This supersedes what [exact imports](exact-imports.md) says about other options and about records that come again corrected.
+This supersedes what [exact imports](exact-imports.md) says about other options and about records that come again corrected. [Imports, tried as daily jobs](imports-as-daily-jobs.md) supersedes a part of it.
 
 ## The problem
 

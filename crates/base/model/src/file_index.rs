@@ -145,7 +145,7 @@ mod tests {
         let source = Source::new("f").unwrap();
         let mut provenance = crate::Provenance { folder: 1, contents: [(2, 3)].into(), ..Default::default() };
         provenance.reading.insert("a".into(), "b".into());
-        provenance.early_lines.insert(4);
+        provenance.early_calls.insert(4);
         provenance.lean_on(&source);
         let files = vec![(source, KnownFile { provenance: Some(provenance), ..file() })];
         let record = Record::Source(SourceChange::Files { based_on: 4, files });

@@ -53,9 +53,9 @@ pub struct Provenance {
     pub reading: BTreeMap<String, String>,
     /// For the versions of so many rows, a hash of their calls with weights and fields, which no order of the rows changes.
     pub contents: BTreeMap<u64, u32>,
-    /// The hashes of the lines that were rejected for dates after the window's end, if they were few. Time would make good
+    /// The hashes of the calls that were rejected for dates after the window's end, if they were few. Time would make good
     /// rows of them.
-    pub early_lines: BTreeSet<u64>,
+    pub early_calls: BTreeSet<u64>,
     /// The files that have calls which this one has left out. If one of those were taken back, both would lose them.
     pub leans_on: BTreeSet<Source>,
     /// Whether it may lean on any other file too, because they were too many to list, or an earlier release left rows out.
@@ -65,8 +65,8 @@ pub struct Provenance {
 impl Provenance {
     /// The most bytes that the options of a reading take, with a separator each.
     pub const READING_BYTES_MAX: usize = 1024;
-    /// The most early lines that are kept.
-    pub const EARLY_LINES_MAX: usize = 64;
+    /// The most early calls that are kept.
+    pub const EARLY_CALLS_MAX: usize = 64;
     /// The most files that are listed as leaned on.
     pub const LEANS_ON_MAX: usize = 16;
 
@@ -86,7 +86,7 @@ impl Provenance {
     fn is_bounded(&self) -> bool {
         Self::reading_bytes(&self.reading) <= Self::READING_BYTES_MAX
             && self.contents.len() <= KnownFile::VERSIONS_MAX
-            && self.early_lines.len() <= Self::EARLY_LINES_MAX
+            && self.early_calls.len() <= Self::EARLY_CALLS_MAX
             && self.leans_on.len() <= Self::LEANS_ON_MAX
     }
 }

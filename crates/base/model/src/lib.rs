@@ -39,7 +39,7 @@ pub use mark_note::MarkNote;
 pub use omission::Omission;
 pub use read_again::{FINGERPRINT_HASH_BITS, ReadAgain};
 pub use record::{Attributed, BulkChunk, Record};
-pub use row_index::{IndexEntry, IndexNode, IndexRun, NodeRef};
+pub use row_index::{Contents, IndexEntry, IndexNode, IndexRun, NodeRef};
 pub use source_change::{RESERVED_IDS_MAX, RESERVED_PREFIX, SourceChange, reserved_ids};
 pub use update::{
     BATCH_UPDATES_MAX, Batch, Change, Edge, Imported, InvalidSource, Mark, Screening, Source, Update, Weights,

@@ -10,13 +10,17 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::format::{Format, FormatError};
-use crate::hash::Digest;
-use crate::{Edge, Source, Time};
+use crate::hash::{Digest, mix_all};
+use crate::{Edge, Fields, Source, Time};
 
-const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 1 };
+const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 2 };
+/// The same, with no row's [`Contents`] known.
+const FIRST_LEAF: Format = LEAF.at_version(1);
 const BRANCH: Format = Format { name: "branch of a file's index", tag: *b"TWib", version: 1 };
 
 const ENTRY_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+/// Those of an entry's last word that are its row's number. The others are its contents.
+const ROW_BITS: u32 = IndexRun::ROWS.ilog2();
 
 /// The index of [`IndexRun::ROWS`] consecutive rows of a file, or of fewer at its end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +50,42 @@ pub struct IndexEntry {
     pub key: u128,
     /// Its number within its run.
     pub row: u32,
+    /// What its key leaves out.
+    pub contents: Contents,
+}
+
+/// Eleven bits of a call's weight or fields. A call with fields has the weight 1, so it never needs both.
+///
+/// They are stored, so the way in which they are made must never change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Contents(pub u16);
+
+impl Contents {
+    /// Of an entry that an earlier release made.
+    pub const UNKNOWN: Self = Self(0);
+    /// Smaller values are weights, and the others are hashes of fields.
+    const FIRST_HASH: u16 = 1 << 10;
+
+    /// Those of a call.
+    #[inline]
+    pub fn of(weight: u32, fields: Option<Fields>) -> Self {
+        let Some(Fields { duration, kind, is_answered, imei, cell }) = fields else {
+            return Self(1 + (weight.wrapping_sub(1) % u32::from(Self::FIRST_HASH - 1)) as u16);
+        };
+        // No two durations that are under 17 minutes apart have one hash.
+        let others = mix_all([(kind as u64) << 8 | u64::from(is_answered), imei, cell]) as u16;
+        Self(Self::FIRST_HASH + others.wrapping_add(duration) % Self::FIRST_HASH)
+    }
+
+    /// Whether the call has fields.
+    pub fn has_fields(self) -> bool {
+        self.0 >= Self::FIRST_HASH
+    }
+
+    /// Those of the same call without its fields.
+    pub fn without_fields(self) -> Self {
+        if self.has_fields() { Self::of(1, None) } else { self }
+    }
 }
 
 impl IndexEntry {
@@ -112,7 +152,7 @@ impl IndexNode {
                 bytes.extend(latest.to_le_bytes());
                 for entry in entries {
                     bytes.extend(entry.key.to_le_bytes());
-                    bytes.extend(entry.row.to_le_bytes());
+                    bytes.extend((u32::from(entry.contents.0) << ROW_BITS | entry.row).to_le_bytes());
                 }
             }),
             Self::Branch(leaves) => BRANCH.encode(leaves),
@@ -127,7 +167,8 @@ impl IndexNode {
             let is_sound = leaves.len() <= Self::LEAVES_MAX && leaves.iter().all(|leaf| leaf.is_leaf);
             (BRANCH, is_sound.then_some(Self::Branch(leaves)))
         } else {
-            (LEAF, Self::leaf(&LEAF.open(object)?))
+            let format = if FIRST_LEAF.labels(object) { FIRST_LEAF } else { LEAF };
+            (format, Self::leaf(&format.open(object)?))
         };
         node.and_then(|node| Some((node.reference(object)?, node))).ok_or(FormatError::Malformed(format.name))
     }
@@ -135,14 +176,13 @@ impl IndexNode {
     fn leaf(payload: &[u8]) -> Option<Self> {
         let (latest, entries) = payload.split_first_chunk()?;
         let (entries, []) = entries.as_chunks::<ENTRY_BYTES>() else { return None };
-        let entry = |&[key @ .., a, b, c, d]: &[u8; ENTRY_BYTES]| IndexEntry {
-            key: u128::from_le_bytes(key),
-            row: u32::from_le_bytes([a, b, c, d]),
+        let entry = |&[key @ .., a, b, c, d]: &[u8; ENTRY_BYTES]| {
+            let word = u32::from_le_bytes([a, b, c, d]);
+            let contents = Contents((word >> ROW_BITS) as u16);
+            IndexEntry { key: u128::from_le_bytes(key), row: word % (1 << ROW_BITS), contents }
         };
         let entries = Vec::from_iter(entries.iter().map(entry));
-        let is_sound = entries.len() <= Self::ENTRIES_MAX
-            && entries.is_sorted()
-            && entries.iter().all(|entry| u64::from(entry.row) < IndexRun::ROWS);
+        let is_sound = entries.len() <= Self::ENTRIES_MAX && entries.is_sorted();
         is_sound.then_some(Self::Leaf { latest: Time::from_le_bytes(*latest), entries })
     }
 
@@ -188,7 +228,20 @@ mod tests {
     use super::*;
 
     fn leaf(keys: &[u128]) -> IndexNode {
-        IndexNode::Leaf { latest: 9, entries: keys.iter().map(|&key| IndexEntry { key, row: 3 }).collect() }
+        IndexNode::Leaf {
+            latest: 9,
+            entries: keys.iter().map(|&key| IndexEntry { key, row: 3, contents: Contents::UNKNOWN }).collect(),
+        }
+    }
+
+    #[test]
+    fn a_leaf_keeps_its_rows_contents_and_one_of_the_first_version_knows_none() {
+        let entry = IndexEntry { key: 5, row: IndexRun::ROWS as u32 - 1, contents: Contents(2047) };
+        let node = IndexNode::Leaf { latest: 9, entries: vec![entry] };
+        assert_eq!(IndexNode::decode(&node.encode().1).unwrap().1, node);
+        let first = FIRST_LEAF.seal(0, |bytes| bytes.extend([&[9, 0, 0, 0, 5][..], &[0; 15], &[3, 0, 0, 0]].concat()));
+        assert_eq!(IndexNode::decode(&first).unwrap().1, leaf(&[5]));
+        assert_eq!([1, 1023, 1024, u32::MAX].map(|weight| Contents::of(weight, None).0), [1, 1023, 1, 3]);
     }
 
     #[test]

@@ -128,3 +128,74 @@ async fn exports_that_overlap_go_in_under_one_name_or_many_and_each_knows_which_
         assert_eq!(file.provenance.as_ref().unwrap().leans_on, expected);
     }
 }
+
+#[tokio::test]
+async fn a_correction_is_found_though_it_has_moved_the_other_rows_or_changed_them_all() {
+    let cluster = start(&OPTIONS).await;
+    let original = rows(10_000..20_000);
+    write(&cluster, "calls", &original);
+    assert_imported(&cluster, &["calls"]);
+    let mut others = [(); 2].map(|()| original.clone());
+    others[0].remove(10);
+    others[1].insert(10, [7, 8, 1, 10_010]);
+    for mut rows in others {
+        rows[100][1] = 7;
+        write(&cluster, "fixed", &rows);
+        EVERY_OPTION.iter().for_each(|option| assert_refused(&cluster, &["fixed", option], "is an edit of calls"));
+    }
+    let each = |change: fn([u64; 4]) -> [u64; 4]| Rows::from_iter(original.iter().copied().map(change));
+    write(&cluster, "calls", &each(|[src, dst, weight, time]| [src, 4_400_000 + dst, weight, time]));
+    assert_refused(&cluster, &["calls", "--same-calls"], "each with other numbers");
+    let moved = each(|[src, dst, weight, time]| [src, dst, weight, time + 3_600]);
+    write(&cluster, "calls", &[moved, rows(30_000..30_010)].concat());
+    assert_refused(&cluster, &["calls", "--same-calls"], "each moved by 60 minutes");
+    assert_eq!(total_weight(&cluster).await, 10_000);
+
+    // Another switch has missed one call and seen one more.
+    let calls = original[..50].iter().chain(&original[51..]).chain([&[7, 8, 1, 15_000], &[7, 9, 1, 15_000]]);
+    let lines = String::from_iter(calls.map(|row| row.iter().join(",") + ",south\n"));
+    fs::write(cluster.dir().join("south"), format!("src,dst,weight,time,switch\n{lines}")).unwrap();
+    assert!(assert_imported(&cluster, &["south", "--same-calls"]).contains("Imported 2 rows"));
+}
+
+#[tokio::test]
+async fn an_export_of_the_last_records_rolls_on_though_they_are_not_in_the_order_of_their_times() {
+    let cluster = start(&OPTIONS).await;
+    for (name, first, is_reversed) in [("oldest-first", 1_000, false), ("newest-first", 2_000, true)] {
+        // Several calls begin in one second, and a long one is written late.
+        let record = |number: u64| [number, 1, 1, number / 3 - if number.is_multiple_of(7) { 5 } else { 0 }];
+        let export = |from: u64, corrected: Option<usize>| {
+            let mut rows = Rows::from_iter((first + from..first + from + 100).map(record));
+            corrected.into_iter().for_each(|row| rows[row][1] = 2);
+            if is_reversed {
+                rows.reverse();
+            }
+            write(&cluster, name, &rows);
+        };
+        for from in (0..=155).step_by(31) {
+            // The last two are the first and the last of the rows that the export before has brought.
+            for corrected in [20, 38, 68].into_iter().filter(|_| from > 0) {
+                export(from, Some(corrected));
+                assert_refused(&cluster, &[name, "--same-calls"], "is an edit");
+            }
+            export(from, None);
+            assert_imported(&cluster, &[name, "--same-calls"]);
+        }
+    }
+    assert_eq!(total_weight(&cluster).await, 2 * 255);
+}
+
+#[tokio::test]
+async fn a_record_that_is_corrected_under_its_id_is_set_aside_as_the_refusal_says() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "calls", &rows(1..101));
+    assert_imported(&cluster, &["calls", "--id=src"]);
+    for (first, last) in [(1, 100), (1, 110), (21, 120)] {
+        let mut corrected = rows(first..=last);
+        corrected[50 - first as usize][1] = 999;
+        write(&cluster, "calls", &corrected);
+        assert_refused(&cluster, &["calls", "--id=src", "--same-calls"], "set them aside with --rejects");
+        let (code, said) = import(&cluster, &["calls", "--id=src", "--same-calls", &format!("--rejects=bad-{last}")]);
+        assert_eq!((code, total_weight(&cluster).await), (3, last), "{said}");
+    }
+}

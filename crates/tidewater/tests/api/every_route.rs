@@ -63,7 +63,7 @@ fn chunk(role: &str, rows: u64) -> (BulkChunk, Bytes) {
 }
 
 fn leaf() -> (NodeRef, Bytes) {
-    let entries = vec![IndexEntry { key: u128::MAX, row: 0 }; IndexNode::ENTRIES_MAX];
+    let entries = vec![IndexEntry { key: u128::MAX, row: 0, contents: Default::default() }; IndexNode::ENTRIES_MAX];
     IndexNode::Leaf { latest: u32::MAX, entries }.encode()
 }
 

@@ -72,8 +72,15 @@ async fn a_row_that_was_rejected_for_its_date_does_not_count_beside_its_correcti
             let (code, said) = rejecting(rejects);
             assert!(code == 3 && said.contains("Imported 1 rows"), "{said}");
         }
-        assert!(assert_imported(&cluster, &[&name, "--same-calls"]).contains("Imported 1 rows"));
-        assert!(assert_imported(&cluster, &[&name]).contains("Imported 0 rows"));
+        // A job may give the option every day, and its export may roll on, or be written in another way.
+        assert_refused(&cluster, &[&name, "--same-calls"], "as a file that has no others");
+        let rolled = format!("time,dst,src\n{wrong},1,{wrong}\n{0},1,{0}\n", end + 700);
+        fs::write(cluster.dir().join("rolled"), rolled).unwrap();
+        assert_refused(&cluster, &["rolled", "--same-calls"], "rejected it for its date");
+        write(&cluster, "right-after-all", &[wrong]);
+        for imported in ["Imported 1 rows", "Imported 0 rows"] {
+            assert!(assert_imported(&cluster, &["right-after-all"]).contains(imported));
+        }
         weight += 5;
         assert_eq!(total_weight(&cluster).await, weight);
     }
@@ -89,4 +96,16 @@ async fn the_rest_of_a_file_that_goes_beyond_the_window_is_taken_after_the_one_c
     assert!(assert_imported(&cluster, &["calls"]).contains("Imported 100 rows"));
     assert_eq!(total_weight(&cluster).await, 200);
     assert!(import(&cluster, &["calls", "--trust-times"]).1.contains("tidewater advance"));
+}
+
+#[tokio::test]
+async fn a_file_among_streamed_times_is_told_of_before_only_if_that_would_take_some_rows() {
+    let cluster = start_at_the_end().await;
+    apply(&cluster, "stream", &[insert(7, 8, 1, END - 100)]).await;
+    write(&cluster, "later", &[END - 100, END - 50]);
+    assert_refused(&cluster, &["later"], "rows of other times, as a file of their own");
+    write(&cluster, "around", &[END - 200, END - 50]);
+    let before = date(END - 100).to_string();
+    assert_refused(&cluster, &["around"], &format!("--before {before}"));
+    assert!(assert_imported(&cluster, &["around", "--before", &before]).contains("Imported 1 rows"));
 }

@@ -26,7 +26,10 @@ pub fn objects(cluster: &Cluster) -> Vec<PathBuf> {
 
 /// It covers all times.
 fn leaf(key: u128) -> IndexNode {
-    IndexNode::Leaf { latest: u32::MAX, entries: [key, u128::MAX].map(|key| IndexEntry { key, row: 0 }).into() }
+    IndexNode::Leaf {
+        latest: u32::MAX,
+        entries: [key, u128::MAX].map(|key| IndexEntry { key, row: 0, contents: Default::default() }).into(),
+    }
 }
 
 /// A record of a file that nobody has, and whose times meet all others.

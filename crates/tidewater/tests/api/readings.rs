@@ -3,6 +3,8 @@
 use std::fs;
 use std::ops::Range;
 
+use itertools::Itertools;
+
 use super::imports::{forget_provenance, import};
 use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight};
 use super::*;
@@ -115,4 +117,100 @@ async fn fields_that_differ_from_those_of_a_known_call_never_go_missing_with_exi
     write("timed", 101..131, 30);
     assert!(assert_imported(&cluster, &["timed", "--duration=seconds"]).contains("none were added for those rows"));
     assert_eq!(total_weight(&cluster).await, 49);
+}
+
+#[tokio::test]
+async fn the_advice_for_a_second_zone_doubles_no_row() {
+    let cluster = start(&OPTIONS).await;
+    let lagos = |file, others: &[&'static str]| reading(file, &[&["--time-zone=Africa/Lagos"], others].concat());
+    for (name, calls) in [
+        ("north", 0..100),
+        ("south", 100..200),
+        ("south-2", 190..300),
+        ("east", 1_000..1_100),
+        ("east-2", 1_090..1_200),
+    ] {
+        write(&cluster, name, calls);
+    }
+    assert_imported(&cluster, &reading("east", &["--time-zone=Asia/Tokyo"]));
+    forget_provenance(&cluster).await;
+    assert_imported(&cluster, &reading("north", &[]));
+    assert_imported(&cluster, &reading("east-2", &["--time-zone=Asia/Tokyo", "--same-calls"]));
+
+    assert_refused(&cluster, &lagos("south", &["south-2", "--same-calls"]), "for this file alone");
+    assert_imported(&cluster, &lagos("south", &["--anyway"]));
+    assert_imported(&cluster, &lagos("south", &["south-2", "--same-calls"]));
+    assert_eq!(total_weight(&cluster).await, 500);
+}
+
+#[tokio::test]
+async fn one_shared_row_with_another_weight_or_field_is_reported_in_any_overlap() {
+    let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
+    // The row 15 has these values, and the others have none that could differ.
+    let write = |name: &str, first: u32, calls: Range<u32>, values: &str| {
+        let line =
+            |it| format!("{0},1,{0},{1}\n", 1_700_000_000 + first + it, if it == 15 { values } else { "1,30,30,7" });
+        let lines = String::from_iter(calls.map(line));
+        fs::write(cluster.dir().join(name), format!("src,dst,time,weight,seconds,billed,cell\n{lines}")).unwrap();
+    };
+    const FIELDS: &[&str] = &["--duration=seconds", "--cell=cell"];
+    let cases: [(&str, &[&str], &[&str], _); 7] = [
+        ("5,30,30,7", &[], &[], Some("with other weights")),
+        ("1,31,30,7", FIELDS, FIELDS, Some("with other fields")),
+        ("1,30,30,8", FIELDS, FIELDS, Some("with other fields")),
+        ("1,30,30,7", FIELDS, FIELDS, None),
+        ("1,30,30,7", FIELDS, &["--duration=seconds"], None),
+        ("1,30,31,7", FIELDS, &["--duration=billed", "--cell=cell"], None),
+        ("5,30,30,7", &[], &["--ignore-weights"], None),
+    ];
+    let ways = [(&[][..], false), (&["--id=src"], false), (&[], true), (&["--id=src"], true)];
+    for (((values, then, now, lost), (id, is_together)), first) in
+        cases.into_iter().cartesian_product(ways).zip((0..).step_by(100))
+    {
+        write("first", first, 0..20, "1,30,30,7");
+        write("second", first, 10..30, values);
+        let files: &[&str] = if is_together && then == now { &["first", "second"] } else { &["second"] };
+        if files.len() == 1 {
+            assert_imported(&cluster, &[&["first"], then, id].concat());
+        }
+        let (code, said) = import(&cluster, &[files, &["--same-calls"], now, id].concat());
+        let is_told = lost.is_none_or(|lost| said.contains(&format!("1 of its calls came {lost} in first")));
+        assert!(code == lost.map_or(0, |_| 3) && is_told, "{values} {now:?} {id:?} {files:?}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn a_field_that_is_named_for_a_file_of_an_earlier_release_is_reported_if_its_calls_came_without() {
+    let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
+    let fields = ["--duration=seconds", "--answered=answered", "--imei=imei", "--cell=cell", "--kind=kind"];
+    for named in 0..=fields.len() {
+        let line = |it| {
+            let values = ["30,true,5,7,voice", "9,false,5,7,voice", "0,true,5,7,sms"][it % 3];
+            format!("{it},1,{},{values}\n", 1_700_000_000 + it)
+        };
+        let lines = String::from_iter((10 + 10 * named..20 + 10 * named).map(line));
+        fs::write(cluster.dir().join("calls"), format!("src,dst,time,seconds,answered,imei,cell,kind\n{lines}"))
+            .unwrap();
+        let naming = |count: usize| [&["calls"], &fields[..count.min(fields.len())]].concat();
+        assert_imported(&cluster, &naming(named));
+        forget_provenance(&cluster).await;
+        assert_imported(&cluster, &naming(named));
+        let (code, said) = import(&cluster, &naming(named + 1));
+        assert_eq!((code == 3, said.contains("without these fields")), (named < 5, named < 5), "{named}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn no_question_is_asked_of_a_zone_that_changes_nothing_nor_of_one_that_a_file_has_always_had() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "growing", 0..100);
+    assert_imported(&cluster, &reading("growing", &["--time-zone=Asia/Tokyo"]));
+    forget_provenance(&cluster).await;
+    for (name, options) in [("plain", &[][..]), ("zoned", &["--time-zone=Africa/Lagos", "--epoch=utc"])] {
+        fs::write(cluster.dir().join(name), format!("src,dst,time\n1,{},1717588800\n", 2 + options.len())).unwrap();
+        assert_imported(&cluster, &[&[name], options].concat());
+    }
+    write(&cluster, "growing", 0..110);
+    assert_imported(&cluster, &reading("growing", &["--time-zone=Asia/Tokyo"]));
+    assert_eq!(total_weight(&cluster).await, 112);
 }

@@ -118,7 +118,11 @@ async fn the_index_of_rows_that_were_never_sent_has_a_budget_and_that_of_other_r
         (impatient_gateways(cluster.client()), Source::new("import:false").unwrap(), Vec::new());
     for key in [0, 1, 2, 1] {
         inflate_markers(&cluster);
-        let (_, node) = IndexNode::Leaf { latest: u32::MAX, entries: vec![IndexEntry { key, row: 0 }] }.encode();
+        let (_, node) = IndexNode::Leaf {
+            latest: u32::MAX,
+            entries: vec![IndexEntry { key, row: 0, contents: Default::default() }],
+        }
+        .encode();
         let outcome = gateways[key as usize % 2].store_index(&source, node).await;
         outcomes.push(outcome.map_err(|refusal| refusal.to_string().contains("rows that it has not sent")));
     }
@@ -131,7 +135,11 @@ async fn many_markers_are_not_listed_for_each_node_but_before_an_eighth_as_many_
     let cluster = start(&OPTIONS).await;
     let (gateways, source) = (impatient_gateways(cluster.client()), Source::new("import:false").unwrap());
     let store = async |gateway: usize, key| {
-        let (_, node) = IndexNode::Leaf { latest: u32::MAX, entries: vec![IndexEntry { key, row: 0 }] }.encode();
+        let (_, node) = IndexNode::Leaf {
+            latest: u32::MAX,
+            entries: vec![IndexEntry { key, row: 0, contents: Default::default() }],
+        }
+        .encode();
         gateways[gateway].store_index(&source, node).await
     };
     for key in 0..80 {

@@ -39,7 +39,7 @@ pub struct Fields {
     /// The time counts milliseconds
     #[arg(long, help_heading = "Fields")]
     milliseconds: bool,
-    /// What the time counts: seconds, milliseconds, microseconds, nanoseconds, ntp-seconds, days or spreadsheet-days
+    /// What the time counts: seconds, milliseconds, microseconds, nanoseconds, minutes, hours, ntp-seconds, days or spreadsheet-days
     #[arg(long, value_name = "UNIT", conflicts_with_all = ["milliseconds", "time_format"], help_heading = "Fields")]
     time_unit: Option<TimeUnit>,
     /// The time is written in this way, as in "%d/%m/%Y %H:%M:%S" or "%Y%m%d%H%M%S"

@@ -16,10 +16,10 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tidewater_client::Client;
-use tidewater_model::{FileIndex, IndexEntry, IndexRun, IndexSegment, NodeRef, Source, Time};
+use tidewater_model::{Contents, FileIndex, IndexEntry, IndexRun, IndexSegment, NodeRef, Source, Time};
 use tokio::task::block_in_place;
 
-use super::index::{Omission, for_each_call, for_each_entry, leaves};
+use super::index::{Omission, for_each_entry, leaves};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
 use super::row::{GoodRow, Sketch};
@@ -79,6 +79,10 @@ pub struct Comparison {
     pub same_ids: Tallies,
     /// Those among them whose id belongs to another call.
     pub reused_ids: Tallies,
+    /// The rows that are left out for a call of another weight.
+    pub other_weights: Tallies,
+    /// Those that have fields, and are left out for a call with other fields or none.
+    pub other_fields: Tallies,
     /// Those that a file of release 0.1.0 may have.
     pub maybe_released: Tallies,
     /// A file that has claimed some of the new rows, and has not sent them yet.
@@ -279,7 +283,8 @@ impl Files<'_> {
     #[inline]
     fn add_new_row(&self, file: u32, row: &GoodRow, overlap: &Overlap, gathered: &mut Gathered) -> Result<()> {
         let time = row.call.time;
-        let occurrence = |key| Occurrence { key, file, row: row.number, detail: time };
+        let contents = row.indexed_contents();
+        let occurrence = |key| Occurrence { key, file, row: row.number, detail: time, contents };
         for id in row.ids() {
             widen(&mut gathered.ids, id, id);
             gathered.sorters.ids.add(Occurrence { detail: Sketch::of(row.key(), self.expired).0, ..occurrence(id) })?;
@@ -289,7 +294,7 @@ impl Files<'_> {
         }
         if is_in(&overlap.exact, time) {
             gathered.times.insert(time);
-            gathered.sorters.calls.add(of_call(row.key(), file, row.number))?;
+            gathered.sorters.calls.add(Occurrence { contents, ..of_call(row.key(), file, row.number) })?;
         }
         if is_in(&overlap.released, time) {
             gathered.times.insert(time);
@@ -318,10 +323,13 @@ impl Files<'_> {
             ids.as_ref().is_some_and(|ids| ids.start() <= keys.end() && keys.start() <= ids.end())
         };
         if needs_calls {
-            let add_call = |key, row| sorters.calls.add(of_call(key, number as u32, row));
-            for_each_call(client, source, holder, self.expired, |keys| times.has_keys(keys), add_call).await?;
+            let add_call =
+                |key, row, contents| sorters.calls.add(Occurrence { contents, ..of_call(key, number as u32, row) });
+            let has_calls = |keys| times.has_keys(keys);
+            for_each_entry(client, source, holder, |run| run.calls, self.expired, has_calls, add_call).await?;
         }
-        let add_id = |key, row| sorters.ids.add(Occurrence { key, file: number as u32, row, detail: 0 });
+        let add_id =
+            |key, row, contents| sorters.ids.add(Occurrence { contents, ..Occurrence::new(key, number as u32, row) });
         for_each_entry(client, source, holder, |run| run.ids, self.expired, has_ids, add_id).await
     }
 
@@ -333,7 +341,7 @@ impl Files<'_> {
         gathered: &mut Gathered,
     ) -> Result<()> {
         let (source, holder) = self.holders[number];
-        let mut add = |key| gathered.sorters.released.add(Occurrence { key, file: number as u32, row: 0, detail: 0 });
+        let mut add = |key| gathered.sorters.released.add(Occurrence::new(key, number as u32, 0));
         if !index.has_rows() {
             return add(released::key_of_time(index.latest));
         }
@@ -358,7 +366,7 @@ impl Files<'_> {
                         if rows.contains(row as usize) {
                             unfound.remove(row as usize);
                             let (key, detail) = (Repeats::key(file, row), Sketch::of(entry.key, None).0);
-                            repeats.sorter.add(Occurrence { key, file, row, detail })?;
+                            repeats.sorter.add(Occurrence { key, file, row, detail, contents: entry.contents })?;
                         }
                     }
                 }
@@ -366,10 +374,8 @@ impl Files<'_> {
             if holder.file.index.is_some_and(|index| Some(index.earliest) <= self.expired) {
                 for row in unfound.ones().map(|row| row as u64) {
                     repeats.sorter.add(Occurrence {
-                        key: Repeats::key(file, row),
-                        file,
-                        row,
                         detail: Sketch::EXPIRED.0,
+                        ..Occurrence::new(Repeats::key(file, row), file, row)
                     })?;
                 }
             }
@@ -387,7 +393,7 @@ impl Files<'_> {
 /// Brings a call together with its marked entries, and keeps the bits in which those differ.
 #[inline]
 pub fn of_call(key: u128, file: u32, row: u64) -> Occurrence {
-    Occurrence { key: key | Omission::MARK_BITS, file, row, detail: (key & Omission::MARK_BITS) as u32 }
+    Occurrence { detail: (key & Omission::MARK_BITS) as u32, ..Occurrence::new(key | Omission::MARK_BITS, file, row) }
 }
 
 #[inline]

@@ -3,7 +3,7 @@
 //! A file is known by its good rows, and must stay the same file as the window moves. So a row that is too old is a good
 //! row, which is sent as no call. One that is dated after the window's end is a bad row, and stays one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail};
@@ -11,9 +11,9 @@ use indicatif::HumanCount;
 use tidewater_model::{Bounds, OutOfBounds, Time, Window, date};
 use tidewater_records::TimeFormat;
 
-use super::file::{CheckedFile, EarlyRows, Rules};
+use super::file::{CheckedFile, EarlyRows};
 use super::known::KnownFiles;
-use super::search::Probes;
+use super::search::{Findings, Probes};
 
 /// A window with fewer calls than this shows nothing about where the last one should end.
 const TELLING_CALLS_MIN: u64 = 100;
@@ -24,32 +24,17 @@ pub fn parse_time(text: &str) -> Result<Time, &'static str> {
     TimeFormat::default().parse(text.as_bytes()).map_err(|_| expected)
 }
 
-/// The file without the rows that an earlier import of it rejected for their dates. Those may have been corrected and
-/// imported since, and would then count twice.
-pub fn as_imported_before(file: CheckedFile, known: &KnownFiles, probes: &Probes) -> Result<CheckedFile> {
-    if !known.lacks(&file) {
+/// The file without the rows that an earlier import of any file rejected for their dates. Those may have been corrected and
+/// imported since, and would then count twice. No option takes them, since a job would give it unawares, but a file that has
+/// nothing else does.
+pub fn without_once_early(file: CheckedFile, probes: &Probes) -> Result<CheckedFile> {
+    let Findings { versions, once_early, .. } = file.findings();
+    let known_rows = versions.keys().next_back().map_or(0, |version| version.rows);
+    let unknown = BTreeSet::from_iter(once_early.range(known_rows..).map(|(_, &call)| call));
+    if unknown.is_empty() || once_early.len() as u64 == file.summary().rows {
         return Ok(file);
     }
-    let known_rows = file.findings().versions.keys().next_back().map_or(0, |version| version.rows);
-    for other in known.files().filter(|other| other.rows() >= known_rows) {
-        if let (Some(provenance), Some(index), Some(version)) = (&other.provenance, other.index, other.versions.last())
-            && !provenance.early_lines.is_subset(file.early_lines())
-            && file.findings().rows.contains_key(&index.line)
-        {
-            let narrower = |keeps_rejects| {
-                let change = |rules: &mut Rules| {
-                    rules.once_early.clone_from(&provenance.early_lines);
-                    rules.keeps_rejects |= keeps_rejects;
-                };
-                file.check_again(change, probes)
-            };
-            // Another file with the same first line must not be stopped at such a row.
-            if narrower(true)?.findings().versions.contains_key(version) {
-                return narrower(false);
-            }
-        }
-    }
-    Ok(file)
+    file.check_again(|rules| rules.once_early = unknown, probes)
 }
 
 /// What to say of all the rows that are dated after the window's end, if there are any. `explain` is given the latest of

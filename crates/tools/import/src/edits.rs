@@ -3,6 +3,8 @@
 //! Calls cannot be taken back. So whatever is done about the rows that are equal, a corrected row would count beside the one
 //! that it corrects, and an edit is refused under every option.
 
+use std::cmp::Ordering;
+
 use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
 use tidewater_client::Client;
@@ -37,8 +39,8 @@ pub async fn ensure_none(
     for (number, target) in new_files(targets) {
         for (source, other) in known.holders(expired).filter(|(source, _)| **source != target.source) {
             let pair = Pair { target, shared: &comparison.shared[number], other, equal_rows, expired };
-            if let Some(shift) = pair.possible_shift() {
-                pair.ensure_not_shifted(client, source, shift).await?;
+            if let Some(change) = pair.possible_change() {
+                pair.ensure_not_changed(client, source, change).await?;
             }
             if !pair.is_suspect(comparison.rows_shared(number, Holder::Known(source.clone()))) {
                 continue;
@@ -120,9 +122,49 @@ struct Likeness {
     is_in_place: bool,
     /// The target's hash of them with their weights and fields, unless it has several rows that could be one of them.
     contents: Option<u32>,
+    /// For a file whose new rows come at its end, and for one whose new rows come first.
+    rolls: [Roll; 2],
+}
+
+/// Whether the target begins with the rest of the other file, which has lost only its first rows.
+#[derive(Clone, Copy, Default)]
+struct Roll {
+    last_lost: Option<u64>,
+    /// This and the next are a row's place and its key.
+    first_kept: Option<(u64, u128)>,
+    first_own: Option<(u64, u128)>,
+}
+
+impl Roll {
+    /// Takes the places of the rows with this key in the two files, in order.
+    fn add<Places: ExactSizeIterator<Item = u64>>(&mut self, key: u128, [mut other, mut own]: [Places; 2]) {
+        let lost = other.len().saturating_sub(own.len());
+        self.last_lost = self.last_lost.max(other.by_ref().take(lost).last());
+        for (first, place) in [(&mut self.first_kept, other.next()), (&mut self.first_own, own.next())] {
+            *first = first.iter().copied().chain(place.map(|place| (place, key))).min();
+        }
+    }
+
+    fn holds(self) -> bool {
+        let firsts = self.first_kept.zip(self.first_own);
+        firsts.is_some_and(|((place, kept), (_, own))| kept == own && self.last_lost < Some(place))
+    }
+}
+
+/// What a copy may have done to every row.
+#[derive(Clone, Copy)]
+enum Change {
+    /// It is dated so many seconds later.
+    Zone(i64),
+    /// It has other numbers.
+    Numbers,
 }
 
 impl Likeness {
+    fn new() -> Self {
+        Self { rows: 0, is_in_place: true, contents: Some(0), rolls: Default::default() }
+    }
+
     fn add(&mut self, equal: &[Occurrence]) {
         let (other, own) = equal.split_at(equal.partition_point(|it| it.file == OTHER));
         let rows = other.len().min(own.len());
@@ -132,6 +174,9 @@ impl Likeness {
         let is_plain = rows == 0 || own.len() == rows || own.iter().all(|it| it.detail == own[0].detail);
         let add = |sum: u32| own[..rows].iter().fold(sum, |sum, row| sum.wrapping_add(row.detail));
         self.contents = self.contents.filter(|_| is_plain).map(add);
+        let [forwards, backwards] = &mut self.rolls;
+        forwards.add(equal[0].key, [other, own].map(|rows| rows.iter().map(|it| it.row)));
+        backwards.add(equal[0].key, [other, own].map(|rows| rows.iter().rev().map(|it| !it.row)));
     }
 }
 
@@ -153,47 +198,63 @@ impl Pair<'_> {
         lines.chain(released::sampled_hashes(&self.other.file)).map(|text| found.contains_key(&text))
     }
 
+    fn has_many_samples(&self) -> bool {
+        self.samples_found().take(RowClaim::LINES_KEPT).filter(|&it| it).count() >= 3
+    }
+
     /// Whether the two are worth sorting together, if the target is known to have so many `rows` of the other's.
     fn is_suspect(&self, rows: u64) -> bool {
-        let has_many_samples = || self.samples_found().take(RowClaim::LINES_KEPT).filter(|&it| it).count() >= 3;
         let has_many_rows = 2 * rows > self.other.file.rows();
         self.target.entry.file.index.zip(self.other.file.index).is_some_and(|(own, other)| own.meets(other))
-            && (self.has_same_path() || has_many_rows || has_many_samples())
+            && (self.has_same_path() || has_many_rows || self.has_many_samples())
     }
 
     fn judge(&self, mut other: OtherRows, name: &str) -> Result<()> {
         let Self { target, other: entry, .. } = *self;
-        let (mut own_rows, mut brought, mut first_brought) = (0, 0, None);
+        let (own, theirs) = target.entry.file.index.zip(entry.file.index).expect("their times meet");
+        let (mut own_rows, mut brought, mut first_brought, mut brings_among_theirs) = (0, 0, None, false);
         target.file.read_batches(|batch| {
             batch.iter().filter(|row| Some(row.call.time) > self.expired).try_for_each(|row| {
                 own_rows += 1;
                 if self.shared.omission(row.number).is_none() {
                     brought += 1;
                     first_brought.get_or_insert(row.number);
+                    brings_among_theirs |= (theirs.earliest..=theirs.latest).contains(&row.call.time);
                 }
                 other.sorter.add(Occurrence { detail: row.contents(), ..of_call(row.key(), OWN, row.number) })
             })
         })?;
-        let mut likeness = Likeness { rows: 0, is_in_place: true, contents: Some(0) };
-        other.sorter.for_each_group(|equal| likeness.add(equal))?;
-        let Likeness { rows: 1.., is_in_place, contents } = likeness else { return Ok(()) };
+        let mut likeness = Likeness::new();
+        other.sorter.try_for_each_key(|equal| {
+            likeness.add(equal);
+            Ok(())
+        })?;
+        let Likeness { rows: 1.., is_in_place, contents, rolls } = likeness else { return Ok(()) };
         let (shared, path) = (likeness.rows, target.file.path().display());
-        let (own, theirs) = target.entry.file.index.zip(entry.file.index).expect("their times meet");
         let counts_again = self.equal_rows == EqualRows::CountAgain;
+        let have_ids = target.entry.has_ids() && entry.has_ids();
+        // A record that was corrected under its id has been set aside, and the user is told of it.
+        let set_aside = if have_ids { target.file.reused_ids() } else { 0 };
 
-        let is_edit = if shared == other.count {
+        let is_edit = if shared + set_aside >= other.count {
             // An index has no entry for a row that was left out, so only the count and the place show that one is gone.
-            let lacks_a_row = target.rows() - brought < entry.applied;
+            let lacks_a_row = target.rows() + set_aside - brought < entry.applied;
             let replaces_a_row = lacks_a_row && is_in_place && first_brought.is_some_and(|row| row < entry.applied);
             self.has_same_path() && replaces_a_row && !counts_again && target.entry.has_ids() == entry.has_ids()
         } else if self.has_same_path() {
-            let has_rolled_on = shared == other.count - other.earlier && own.latest > theirs.latest && !is_in_place;
+            // Records are written as their calls end, so the first rows need not be the earliest.
+            let lacks_only_oldest =
+                shared + set_aside >= other.count - other.earlier || rolls.into_iter().any(Roll::holds);
+            let has_rolled_on = lacks_only_oldest && own.latest > theirs.latest && !is_in_place;
             // A job that reuses one name may meet a few equal calls by chance.
             let is_chance = !is_in_place && 10 * shared < own_rows.min(other.count);
             !has_rolled_on && !is_chance
         } else {
             let covers = own.earliest <= theirs.earliest && theirs.latest <= own.latest;
-            let is_alike = is_in_place || (covers && (own_rows == other.count || self.has_same_name()));
+            // Another switch that saw nearly the same calls has lines of its own, and ids would show a correction.
+            let is_same_export = (self.has_many_samples() || target.file.summary().is_parquet) && !have_ids;
+            let is_near_copy = is_same_export && 10 * shared >= 9 * other.count && brings_among_theirs;
+            let is_alike = is_in_place || (covers && (own_rows == other.count || self.has_same_name() || is_near_copy));
             is_alike && shared >= TELLING_ROWS_MIN && 2 * shared > other.count && own_rows > shared
         };
         if is_edit && !earlier::only_rejects_more(&target.file, entry)? {
@@ -218,39 +279,53 @@ impl Pair<'_> {
         Ok(())
     }
 
-    /// By how many seconds the target is later, if it could be the other file exported again in another zone.
-    fn possible_shift(&self) -> Option<i64> {
+    /// What the target has done to every row of the other file, as far as the ends of their times can show.
+    fn possible_change(&self) -> Option<Change> {
         let (own, other) = self.target.entry.file.index.zip(self.other.file.index)?;
         let shift = i64::from(own.earliest) - i64::from(other.earliest);
-        let is_zone = shift != 0 && shift % ZONE_GRAIN == 0 && shift.abs() <= ZONE_OFFSET_MAX;
-        let has_same_outline =
-            self.target.rows() == self.other.file.rows() && i64::from(own.latest) - i64::from(other.latest) == shift;
-        let is_related = self.has_same_path() || own.meets(other);
-        (is_zone && has_same_outline && is_related && self.equal_rows != EqualRows::CountAgain).then_some(shift)
+        let growth = (self.target.rows().cmp(&self.other.file.rows()), i64::from(own.latest) - i64::from(other.latest));
+        let has_same_outline = growth == (Ordering::Equal, shift);
+        // Such a copy has equal rows only by chance.
+        if self.equal_rows == EqualRows::CountAgain || 10 * self.shared.count() > self.target.rows() {
+            None
+        } else if shift == 0 {
+            (has_same_outline && self.has_same_path() && own.earliest < own.latest).then_some(Change::Numbers)
+        } else {
+            let is_zone = shift % ZONE_GRAIN == 0 && shift.abs() <= ZONE_OFFSET_MAX;
+            let is_copy = has_same_outline && (self.has_same_path() || own.meets(other));
+            let has_grown = growth.0.is_gt() && growth.1 >= shift && self.has_same_path() && own.meets(other);
+            (is_zone && (is_copy || has_grown)).then_some(Change::Zone(shift))
+        }
     }
 
-    /// No row of such a copy is equal to the one that it corrects. Only machines repeat their calls so exactly, so the user
-    /// may overrule this.
-    async fn ensure_not_shifted(&self, client: &Client, source: &Source, shift: i64) -> Result<()> {
+    /// No row of such a copy is equal to the one that it corrects. Only machines repeat their calls or their times so
+    /// exactly, so the user may overrule this.
+    async fn ensure_not_changed(&self, client: &Client, source: &Source, change: Change) -> Result<()> {
+        let of_time = |time| IndexEntry::key_of(Edge { src: 0, dst: 0, weight: 1, time });
+        let their_key = |key| if matches!(change, Change::Numbers) { of_time(IndexEntry::time_of(key)) } else { key };
+        let own_key = |call: Edge| match change {
+            Change::Zone(shift) => IndexEntry::key_of(Edge { time: (i64::from(call.time) - shift) as Time, ..call }),
+            Change::Numbers => of_time(call.time),
+        };
         let mut other = OtherRows::default();
-        for_each_call(client, source, self.other, self.expired, |_| true, |key, row| other.add(self, key, row)).await?;
-        let mut likeness = Likeness { rows: 0, is_in_place: true, contents: None };
+        let add = |key, row| other.add(self, their_key(key), row);
+        for_each_call(client, source, self.other, self.expired, |_| true, add).await?;
+        let mut likeness = Likeness::new();
         block_in_place(|| {
             self.target.file.read_batches(|batch| {
-                batch.iter().try_for_each(|row| {
-                    let call = Edge { time: (i64::from(row.call.time) - shift) as Time, ..row.call };
-                    other.sorter.add(of_call(IndexEntry::key_of(call), OWN, row.number))
-                })
+                batch.iter().try_for_each(|row| other.sorter.add(of_call(own_key(row.call), OWN, row.number)))
             })?;
             other.sorter.for_each_group(|equal| likeness.add(equal))
         })?;
+        let what = match change {
+            Change::Zone(shift) => format!("calls of {}, each moved by {} minutes", self.other.describe(), shift / 60),
+            Change::Numbers => format!("very times of {}, each with other numbers", self.other.describe()),
+        };
         ensure!(
             likeness.rows < other.count.max(TELLING_ROWS_MIN),
-            "{}: it has the calls of {}, each moved by {} minutes. Calls cannot be taken back, so corrected times would \
-             count beside the old ones. Give --anyway if all of these are different calls",
+            "{}: it has the {what}. Calls cannot be taken back, so corrected rows would count beside the old ones. Give \
+             --anyway if all of these are different calls",
             self.target.file.path().display(),
-            self.other.describe(),
-            shift / 60
         );
         Ok(())
     }

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::reading::Reading;
 use super::rejects::Rejects;
+use super::released::hash_of_call;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
 
@@ -31,7 +32,7 @@ pub struct Rules {
     pub bounds: Option<Bounds>,
     /// Rows of this time or later are no part of the file.
     pub before: Option<Time>,
-    /// The hashes of the lines that an earlier import rejected for their dates.
+    /// The hashes of the calls that an earlier import rejected for their dates.
     pub once_early: BTreeSet<u64>,
     /// The rows whose ids have been found to belong to other calls.
     pub reused_ids: Arc<BTreeSet<Place>>,
@@ -67,8 +68,8 @@ pub struct CheckedFile {
     lines: Vec<SampledLine>,
     findings: Findings,
     summary: Summary,
-    /// The hashes of the lines that are bad for their dates, or of one more than the cluster keeps.
-    early_lines: BTreeSet<u64>,
+    /// The hashes of the calls that are bad for their dates, or of one more than the cluster keeps.
+    early_calls: BTreeSet<u64>,
     rejects: Rejects,
 }
 
@@ -111,6 +112,7 @@ struct Pass<'a> {
     rows: u64,
     bytes_reported: u64,
     early: Option<EarlyRows>,
+    early_calls: BTreeSet<u64>,
     rows_cut_off: u64,
 }
 
@@ -118,7 +120,16 @@ impl<'a> Pass<'a> {
     fn begin(path: &Path, rules: &'a Rules, progress: &'a ProgressBar) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "this is not an ordinary file, and an import reads its input twice");
         let file = rules.fields.open(path)?;
-        Ok(Self { file, rules, progress, rows: 0, bytes_reported: 0, early: None, rows_cut_off: 0 })
+        Ok(Self {
+            file,
+            rules,
+            progress,
+            rows: 0,
+            bytes_reported: 0,
+            early: None,
+            early_calls: BTreeSet::new(),
+            rows_cut_off: 0,
+        })
     }
 
     #[inline]
@@ -140,9 +151,15 @@ impl<'a> Pass<'a> {
                 }
                 Ok(call) if self.rules.bounds.is_some_and(|bounds| call.time > bounds.time_max()) => {
                     self.note_early(row.place, call.time);
+                    self.keep_early(call);
                     row.call = Err(Flaw::Early);
                 }
-                Ok(_) if self.rules.once_early.contains(&row.fingerprint) => row.call = Err(Flaw::WasEarly),
+                Ok(call)
+                    if !self.rules.once_early.is_empty() && self.rules.once_early.contains(&hash_of_call(call)) =>
+                {
+                    self.keep_early(call);
+                    row.call = Err(Flaw::WasEarly);
+                }
                 Ok(_) if self.rules.reused_ids.contains(&row.place) => row.call = Err(Flaw::ReusedId),
                 Ok(_) => {}
             }
@@ -154,6 +171,13 @@ impl<'a> Pass<'a> {
     fn note_early(&mut self, place: Place, latest: Time) {
         let later = self.early.filter(|early| early.latest >= latest).unwrap_or(EarlyRows { rows: 0, latest, place });
         self.early = Some(EarlyRows { rows: self.early.map_or(0, |early| early.rows) + 1, ..later });
+    }
+
+    #[cold]
+    fn keep_early(&mut self, call: Edge) {
+        if self.early_calls.len() <= Provenance::EARLY_CALLS_MAX {
+            self.early_calls.insert(hash_of_call(call));
+        }
     }
 
     /// The row, which has this call, if so many good ones come before it.
@@ -177,16 +201,12 @@ impl CheckedFile {
         let mut sampler = Sampler::default();
         let mut search = Search::new(probes);
         let mut summary = Summary::default();
-        let mut early_lines = BTreeSet::new();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
         while let Some(row) = pass.next_row()? {
             summary.unfinished_line = row.is_unfinished.then_some(row.place);
-            if let Err(flaw) = &row.call {
+            if row.call.is_err() {
                 search.look_at_bad(row.fingerprint);
-                if matches!(flaw, Flaw::Early | Flaw::WasEarly) && early_lines.len() <= Provenance::EARLY_LINES_MAX {
-                    early_lines.insert(row.fingerprint);
-                }
             }
             match &row.call {
                 _ if row.is_unfinished && !rules.is_finished => {}
@@ -218,7 +238,7 @@ impl CheckedFile {
             lines: sampler.finish(),
             findings: search.finish(),
             summary,
-            early_lines,
+            early_calls: pass.early_calls,
             rejects,
         })
     }
@@ -350,8 +370,9 @@ impl CheckedFile {
         self.summary
     }
 
-    pub fn early_lines(&self) -> &BTreeSet<u64> {
-        &self.early_lines
+    /// How many of its rows are bad because their ids belong to other calls.
+    pub fn reused_ids(&self) -> u64 {
+        self.rules.reused_ids.len() as u64
     }
 
     pub fn rejects(&self) -> &Rejects {
@@ -377,12 +398,12 @@ impl CheckedFile {
         // The file itself may be a link, such as one that always leads to the latest export.
         let folder = std::path::absolute(&self.path).unwrap_or_default().with_file_name("");
         let folder = folder.canonicalize().unwrap_or(folder);
-        let are_few = self.early_lines.len() <= Provenance::EARLY_LINES_MAX;
+        let are_few = self.early_calls.len() <= Provenance::EARLY_CALLS_MAX;
         Provenance {
             folder: xxh3_64(folder.as_os_str().as_encoded_bytes()),
             reading: self.reading().into_kept(),
             contents: [(self.summary.rows, self.contents())].into(),
-            early_lines: if are_few { self.early_lines.clone() } else { BTreeSet::new() },
+            early_calls: if are_few { self.early_calls.clone() } else { BTreeSet::new() },
             ..Provenance::default()
         }
     }

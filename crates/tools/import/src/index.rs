@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use tidewater_client::{Client, Error};
-use tidewater_model::{IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time, Window};
+use tidewater_model::{Contents, IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time, Window};
 
 use super::known::Entry;
 use super::row::GoodRow;
@@ -81,7 +81,8 @@ impl RunBuilder {
 
     #[inline]
     pub fn add(&mut self, row: &GoodRow, omission: Option<Omission>) {
-        let entry = |key| IndexEntry { key, row: (row.number % IndexRun::ROWS) as u32 };
+        let contents = row.indexed_contents();
+        let entry = |key| IndexEntry { key, row: (row.number % IndexRun::ROWS) as u32, contents };
         self.has_left_out |= omission.is_some();
         if omission.is_none() || row.id.is_some() {
             self.calls.push(entry(row.key() ^ omission.map_or(0, |omission| omission as u128)));
@@ -189,12 +190,12 @@ pub async fn for_each_call(
     entry: &Entry,
     expired: Option<Time>,
     has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
-    add: impl FnMut(u128, u64) -> Result<()>,
+    mut add: impl FnMut(u128, u64) -> Result<()>,
 ) -> Result<()> {
-    for_each_entry(client, source, entry, |run| run.calls, expired, has_keys, add).await
+    for_each_entry(client, source, entry, |run| run.calls, expired, has_keys, |key, row, _| add(key, row)).await
 }
 
-/// The same for either tree of each run.
+/// The same for either tree of each run, and with each row's contents.
 pub async fn for_each_entry(
     client: &Client,
     source: &Source,
@@ -202,16 +203,16 @@ pub async fn for_each_entry(
     tree: fn(&IndexRun) -> Option<NodeRef>,
     expired: Option<Time>,
     has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
-    mut add: impl FnMut(u128, u64) -> Result<()>,
+    mut add: impl FnMut(u128, u64, Contents) -> Result<()>,
 ) -> Result<()> {
     let is_wanted = |node: &NodeRef| !node.has_expired(expired) && has_keys(node.keys());
     for (run, first_row) in entry.file.runs().iter().zip((0..).step_by(IndexRun::ROWS as usize)) {
         let mut leaves = pin!(leaves(client, source, tree(run), &is_wanted));
         while let Some(entries) = leaves.try_next().await? {
-            for IndexEntry { key, row } in entries {
+            for IndexEntry { key, row, contents } in entries {
                 let row = first_row + u64::from(row);
                 if row < entry.claimed() && has_keys(key..=key) {
-                    add(key, row)?;
+                    add(key, row, contents)?;
                 }
             }
         }

@@ -22,6 +22,7 @@ mod file;
 mod index;
 mod known;
 mod local;
+mod lost_contents;
 mod misread;
 mod reading;
 mod refusals;
@@ -166,19 +167,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         if let Some(early) = describe_early(&files, rules.bounds) {
             ensure!(keeps_rejects, "{early}\nOtherwise mend the dates, or set bad rows aside with --rejects FILE");
         }
-        if equal_rows != EqualRows::LeaveOut {
-            let probes = Probes::of(known.files());
-            files = block_in_place(|| for_each(files, |file| dates::as_imported_before(file, &known, &probes)))?;
-        }
+        let probes = Probes::of(known.files());
+        files = block_in_place(|| for_each(files, |file| dates::without_once_early(file, &probes)))?;
         block_in_place(|| earlier::recognise(&client, &mut files, &known, equal_rows, reindex))?;
         rules.bounds.iter().try_for_each(|&bounds| dates::ensure_not_all_old(&files, &known, bounds))?;
         let is_all_cut_off = files.iter().all(|file| file.summary().rows == 0)
             && files.iter().any(|file| file.summary().rows_cut_off > 0);
         ensure!(!is_all_cut_off, "no row is dated before the time of --before");
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
-        anyhow::Ok((known, files))
+        let lost = lost_contents::find_in_released(&client, &known, &files).await?;
+        anyhow::Ok((known, files, lost))
     };
-    let (known, mut files) = prepare.await.context(session::NOTHING_IMPORTED)?;
+    let (known, mut files, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
     for file in &files {
         let convention = file.summary().convention.map(|convention| convention.describe().into());
         for note in skipped_lines_note(file.summary().lines_skipped).into_iter().chain(convention) {
@@ -190,7 +190,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let too_old = rules.bounds.filter(|it| !it.take_old_calls).and_then(|it| it.window.latest_expired(it.until));
     let options = Options { equal_rows, rejects: rejects.clone(), too_old, not_streamed, bulk, reindex };
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
-    let Report { counts, position, rechecked, fields_left_out } =
+    let Report { counts, position, rechecked, contents_left_out } =
         Session::new(client.clone(), options, known, wanted).run().await?;
     client.await_saved_imports().await.context("no checkpoint holds the rows yet; run this again")?;
     for file in &mut files {
@@ -202,7 +202,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     explain_rows_without_effect(&files, counts, &status, &rules);
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
     let left_out = files.iter().flat_map(|file| file.left_out(rejects.as_deref()));
-    let left_out = Vec::from_iter(left_out.chain(describe_early(&files, rules.bounds)).chain(fields_left_out));
+    let left_out =
+        Vec::from_iter(left_out.chain(describe_early(&files, rules.bounds)).chain(lost).chain(contents_left_out));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
 

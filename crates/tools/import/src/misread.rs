@@ -44,7 +44,6 @@ pub async fn ensure_none(
         }
     }
     let mut doubt = None;
-    let mut is_confirmed = false;
     for (number, target) in targets.iter().enumerate() {
         let own = target.file.reading();
         for (theirs, group) in groups.iter().filter(|(theirs, _)| !own.agrees_with(theirs)) {
@@ -54,22 +53,23 @@ pub async fn ensure_none(
             }
             let read = |fields| OtherCalls::read(target, &comparison.shared[number], &fields, expired).transpose();
             let calls = block_in_place(|| own.as_if(theirs).find_map(read).transpose())?;
-            let is_same_in_effect =
-                own.parts_of_locale() == theirs.parts_of_locale() && calls.as_ref().is_some_and(|it| it.rows == 0);
+            let is_same_in_effect = own.is_comparable_with(theirs) && calls.as_ref().is_some_and(|it| it.rows == 0);
             if let Some(calls) = calls.filter(|calls| calls.rows > 0) {
                 calls.ensure_unknown(client, target, &group, expired).await?;
             }
-            if own.locale() == theirs.locale() || is_same_in_effect {
+            // A file that has grown is read as it was before, or its first rows would not be known.
+            if own.locale() == theirs.locale() || is_same_in_effect || target.entry.claimed() > 0 {
                 continue;
             }
-            for (source, other) in group {
-                is_confirmed |= comparison.same_calls.contains_key(&(number, Holder::Known(source.clone())));
+            for (_, other) in group {
                 if target.is_near(other) && !(target.entry.has_ids() && other.has_ids()) {
                     doubt.get_or_insert((target, other, theirs.locale()));
                 }
             }
         }
     }
+    // The other file may be an earlier release's, whose options are not known. --anyway would then count its rows twice.
+    let is_confirmed = comparison.same_calls.keys().any(|(_, holder)| matches!(holder, Holder::Known(_)));
     let Some((target, other, theirs)) = doubt.filter(|_| !is_confirmed) else { return Ok(()) };
     let own = target.file.reading().locale();
     if groups.keys().any(|reading| reading.locale() == own) {
@@ -77,7 +77,8 @@ pub async fn ensure_none(
     }
     bail!(
         "{}: it is read in another zone or region ({own}) than {} ({theirs}) and has calls of about its times. If either \
-         is wrong, a call that both have would count twice. If both are right, give --anyway this once",
+         is wrong, a call that both have would count twice. If both are right, give --anyway this once, for this file \
+         alone",
         target.file.path().display(),
         other.describe(),
     )

@@ -126,9 +126,10 @@ impl Reading {
         self.only(is_of_locale)
     }
 
-    /// Whether it has a zone, and whether it has a region.
-    pub fn parts_of_locale(&self) -> [bool; 2] {
-        [ZONES.iter().any(|&name| self.0.contains_key(name)), self.0.contains_key(REGION)]
+    /// Whether a file that both read alike shows that they fit. It does not if only `other` needed a zone, or only one a region.
+    pub fn is_comparable_with(&self, other: &Self) -> bool {
+        let has_zone = |reading: &Self| ZONES.iter().any(|&name| reading.0.contains_key(name));
+        (has_zone(self) || !has_zone(other)) && self.0.contains_key(REGION) == other.0.contains_key(REGION)
     }
 
     /// Whether both take the caller and the callee from the same columns.
@@ -139,6 +140,15 @@ impl Reading {
     /// The fields of calls that it names and `other` does not.
     pub fn fields_beyond(&self, other: &Self) -> Self {
         self.only(|name| FieldMapping::OPTIONS.contains(&name) && !other.0.contains_key(name))
+    }
+
+    /// Whether both take the fields of calls from the same columns.
+    pub fn has_same_fields(&self, other: &Self) -> bool {
+        FieldMapping::OPTIONS.iter().all(|&name| self.0.get(name) == other.0.get(name))
+    }
+
+    pub fn ignores_weights(&self) -> bool {
+        self.0.contains_key(IGNORE_WEIGHTS)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -136,9 +136,15 @@ pub fn ensure_unstreamed(
     });
     let Some((span, target)) = met.min_by_key(|(span, _)| *span) else { return Ok(()) };
     let [first, last] = span.map(date);
+    let has_earlier_rows =
+        targets.iter().filter_map(|it| it.file.index()).any(|it| it.earliest.max(first_kept) < span[0]);
+    let rows = match has_earlier_rows {
+        true => format!("the earlier rows, with --before {first}"),
+        false => "rows of other times, as a file of their own".into(),
+    };
     bail!(
         "{}: a feed or another writer has sent calls dated from {first} to {last}, among this file's times. A call that \
-         both have would count twice. Import only the earlier rows, with --before {first}, or give --not-streamed if no \
+         both have would count twice. Import only {rows}, or give --not-streamed if no \
          stream has any of the file's calls",
         target.file.path().display()
     )

@@ -5,7 +5,7 @@
 use std::num::NonZero;
 
 use tidewater_model::hash::{mix, mix_all};
-use tidewater_model::{Edge, Fields, FileVersion, IndexEntry, Inserts, SampledLine, Time};
+use tidewater_model::{Contents, Edge, Fields, FileVersion, IndexEntry, Inserts, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
@@ -41,6 +41,12 @@ impl GoodRow {
         self.fields.map_or(call, |Fields { duration, kind, is_answered, imei, cell }| {
             mix_all([call, u64::from(duration) << 16 | (kind as u64) << 8 | u64::from(is_answered), imei, cell])
         }) as u32
+    }
+
+    /// As much of those as an index keeps.
+    #[inline]
+    pub fn indexed_contents(&self) -> Contents {
+        Contents::of(self.call.weight, self.fields)
     }
 
     /// A row that is left out, or is old, becomes a call from a number to itself. That has no effect but to use up the row's

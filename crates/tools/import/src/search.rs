@@ -45,6 +45,8 @@ pub struct Probes {
     rows: Map<u64, ()>,
     /// Whether those are hashes of calls too, and not only of lines.
     has_calls: bool,
+    /// The hashes of the calls that were rejected for their dates.
+    early_calls: Map<u64, ()>,
 }
 
 impl Probes {
@@ -54,6 +56,7 @@ impl Probes {
             probes.versions.extend(&file.versions);
             probes.rows.extend(file.claim.iter().flat_map(|claim| &claim.lines).map(|line| (line.text, ())));
             probes.rows.extend(released::sampled_hashes(file).map(|hash| (hash, ())));
+            probes.early_calls.extend(file.provenance.iter().flat_map(|it| &it.early_calls).map(|&hash| (hash, ())));
             probes.has_calls |= file.claim.is_none() && file.index.is_none();
         }
         probes.lengths = probes.versions.iter().map(|version| version.rows).collect();
@@ -74,10 +77,14 @@ pub struct Search<'a> {
 pub struct Findings {
     /// The versions that it begins with, and the [contents](GoodRow::contents) that it has for the rows of each.
     pub versions: BTreeMap<FileVersion, u32>,
+    /// The last row of each of those.
+    pub last_rows: BTreeMap<FileVersion, GoodRow>,
     /// The last row with each hash.
     pub rows: BTreeMap<u64, GoodRow>,
     /// The hashes of lines that were good rows of another file, and are bad ones here.
     pub bad_rows: BTreeSet<u64>,
+    /// The numbers of the good rows whose calls were once rejected for their dates, each with the hash of that call.
+    pub once_early: BTreeMap<u64, u64>,
 }
 
 impl<'a> Search<'a> {
@@ -92,7 +99,14 @@ impl<'a> Search<'a> {
             && *length <= hash.rows()
         {
             self.lengths_ahead = rest;
-            self.findings.versions.extend(self.probes.versions.get(&hash.version()).map(|&it| (it, hash.contents())));
+            if let Some(&version) = self.probes.versions.get(&hash.version()) {
+                self.findings.versions.insert(version, hash.contents());
+                self.findings.last_rows.insert(version, *row);
+            }
+        }
+        if !self.probes.early_calls.is_empty() {
+            let call = released::hash_of_call(row.call);
+            self.findings.once_early.extend(self.probes.early_calls.contains_key(&call).then_some((row.number, call)));
         }
         let of_call = self.probes.has_calls.then(|| released::hash_of_call(row.call));
         for found in of_call.into_iter().chain([row.text]).filter(|hash| self.probes.rows.contains_key(hash)) {

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::TryStreamExt;
-use indicatif::{HumanCount, ProgressBar};
+use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tidewater_client::{Client, Error, Wanted};
 use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Provenance, Source, Time, Window};
@@ -21,11 +21,10 @@ use super::compare::{Comparison, Holder, compare};
 use super::file::CheckedFile;
 use super::index::{self, Unusable};
 use super::known::{KnownFiles, Target};
-use super::reading::Reading;
 use super::search::Probes;
 use super::send::Outbox;
 use super::step::{Step, Tried};
-use super::{PATIENCE, edits, misread, refusals, rejects, released, send, turns};
+use super::{PATIENCE, edits, lost_contents, misread, refusals, rejects, released, send, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -69,8 +68,8 @@ pub struct Report {
     pub position: Position,
     /// The files in which it has found more bad rows, by their paths.
     pub rechecked: BTreeMap<PathBuf, CheckedFile>,
-    /// A sentence for each file that had fields for calls which the cluster has without them.
-    pub fields_left_out: BTreeSet<String>,
+    /// A sentence for each file that had weights or fields for calls which the cluster has with others.
+    pub contents_left_out: BTreeSet<String>,
 }
 
 pub struct Session {
@@ -330,18 +329,8 @@ impl Session {
                 if other != source {
                     provenance.lean_on(other);
                 }
-                if let Some(lost) = Reading::of(&known.file).map(|theirs| file.reading().fields_beyond(&theirs))
-                    && !lost.is_empty()
-                    && file.summary().rows_with_fields > 0
-                {
-                    self.report.fields_left_out.insert(format!(
-                        "{}: {} of its calls came without {lost} in {}. They keep the fields that they were first \
-                         imported with",
-                        file.path().display(),
-                        HumanCount(comparison.rows_shared(number, holder.clone())),
-                        known.describe()
-                    ));
-                }
+                let lost = lost_contents::describe(file, known, comparison, (number, holder.clone()));
+                self.report.contents_left_out.extend(lost);
             }
         }
         noted

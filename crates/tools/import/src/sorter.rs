@@ -5,9 +5,12 @@ use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use tidewater_model::Contents;
 use tidewater_model::hash::mix;
 
 const BUCKETS: usize = 128;
+/// No file has more rows than these can count.
+const ROW_BITS: u32 = 48;
 const NO_ROOM: &str = "cannot use a temporary file, which takes 32 bytes for each row that is compared; set TMPDIR";
 
 /// One row of one file.
@@ -18,17 +21,26 @@ pub struct Occurrence {
     pub row: u64,
     /// Whatever else must be known of the row, which depends on the kind of key.
     pub detail: u32,
+    pub contents: Contents,
 }
 
 impl Occurrence {
+    /// One of which nothing else is known.
+    #[inline]
+    pub fn new(key: u128, file: u32, row: u64) -> Self {
+        Self { key, file, row, detail: 0, contents: Contents::UNKNOWN }
+    }
+
     fn to_bytes(self) -> [[u8; 16]; 2] {
-        let rest = u128::from(self.file) << 96 | u128::from(self.detail) << 64 | u128::from(self.row);
+        let low = u64::from(self.contents.0) << ROW_BITS | self.row;
+        let rest = u128::from(self.file) << 96 | u128::from(self.detail) << 64 | u128::from(low);
         [self.key, rest].map(u128::to_le_bytes)
     }
 
     fn from_bytes(bytes: [[u8; 16]; 2]) -> Self {
         let [key, rest] = bytes.map(u128::from_le_bytes);
-        Self { key, file: (rest >> 96) as u32, detail: (rest >> 64) as u32, row: rest as u64 }
+        let (row, contents) = (rest as u64 % (1 << ROW_BITS), Contents((rest >> ROW_BITS) as u16));
+        Self { key, file: (rest >> 96) as u32, detail: (rest >> 64) as u32, row, contents }
     }
 }
 
@@ -73,13 +85,15 @@ impl Sorter {
     }
 
     pub fn try_for_each_group(self, mut visit: impl FnMut(&[Occurrence]) -> Result<()>) -> Result<()> {
+        self.try_for_each_key(|group| if group.len() > 1 { visit(group) } else { Ok(()) })
+    }
+
+    /// The same for those that have only one, too.
+    pub fn try_for_each_key(self, mut visit: impl FnMut(&[Occurrence]) -> Result<()>) -> Result<()> {
         for bucket in self.buckets {
             let mut occurrences = bucket.into_all().context(NO_ROOM)?;
             occurrences.par_sort_unstable();
-            occurrences
-                .chunk_by(|one, next| one.key == next.key)
-                .filter(|group| group.len() > 1)
-                .try_for_each(&mut visit)?;
+            occurrences.chunk_by(|one, next| one.key == next.key).try_for_each(&mut visit)?;
         }
         Ok(())
     }
@@ -114,7 +128,13 @@ mod tests {
 
     #[test]
     fn equal_keys_come_together_through_temporary_files() {
-        let occurrence = |key: u64, file| Occurrence { key: u128::from(key) << 70, file, row: key + 1, detail: 7 };
+        let occurrence = |key: u64, file| Occurrence {
+            key: u128::from(key) << 70,
+            file,
+            row: key + 1,
+            detail: 7,
+            contents: Contents(2047),
+        };
         let mut sorter = Sorter::holding(3 * BUCKETS);
         for (file, keys) in [(2, 900..2_000), (1, 0..1_000)] {
             keys.for_each(|key| sorter.add(occurrence(key, file)).unwrap());

@@ -35,8 +35,8 @@ pub enum Flaw {
     #[error("its time is too far ahead, after the end of the window")]
     Early,
     #[error(
-        "an earlier import of this file rejected it for its date, and it may have been corrected and imported since. If \
-         the date is right, give --same-calls to take it"
+        "an earlier import rejected it for its date, and it may have been corrected and imported since. If \
+         the date is right, import such rows as a file that has no others"
     )]
     WasEarly,
     #[error("an earlier record has its id, with other numbers or another time")]

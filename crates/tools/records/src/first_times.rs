@@ -10,7 +10,7 @@ use tidewater_model::Time;
 
 use crate::mapping::{FIELDS, TIME, Value};
 use crate::time::{PLAUSIBLE_TIME_MIN, small_count_resemblance};
-use crate::{Flaw, Mapping};
+use crate::{Flaw, Mapping, TimeUnit};
 
 /// A file with more different times than this, and never the same one twice running, is taken for a counter's.
 const DAYS_MAX: usize = 100;
@@ -64,7 +64,8 @@ impl FirstTimes {
             Self::Real => mapping.check_time(values, true).map_err(Spoilt::Row)?,
             Self::Doubtful { .. } | Self::Trusted => {}
         }
-        let is_guessed = mapping.time_format.unit.is_none() && mapping.time_format.pattern.is_none();
+        let is_guessed =
+            mapping.time_format.unit.is_none_or(TimeUnit::is_fine) && mapping.time_format.pattern.is_none();
         let count = mapping.time_count(values).filter(|_| is_guessed);
         let resemblance = |count| time_of_day_resemblance(count, columns).or(small_count_resemblance(count));
         let day = count.zip(count.and_then(resemblance).map(|expected| mapping.invalid_time(expected)));

@@ -30,6 +30,9 @@ const YEARS: Range<i128> = 2010..2035;
 const UNIX_DAYS: Range<i128> = 14_610..23_741;
 const SPREADSHEET_DAYS: Range<i128> = 40_179..49_310;
 const JULIAN_DAYS: Range<i128> = 2_455_197..2_464_328;
+/// The years from 2020 to 2034, in hours and in minutes since 1970.
+const UNIX_HOURS: Range<i128> = 438_288..569_784;
+const UNIX_MINUTES: Range<i128> = 26_297_280..34_187_040;
 
 pub(crate) const NO_EPOCH: &str = "in a known zone: it is a count or a timestamp that does not say whether it is UTC, and a \
     zone was given. Give --epoch utc if it is Unix time or Spark's, or --epoch local if it follows the zone's own clock";
@@ -48,12 +51,26 @@ pub enum TimeUnit {
     Milliseconds,
     Microseconds,
     Nanoseconds,
+    Minutes,
+    Hours,
     /// Seconds since 1900, as in Diameter's charging records.
     NtpSeconds,
     /// Days since the end of 1899 by a local clock, with the time of day as their fraction.
     SpreadsheetDays,
     /// Days since 1970, as Kafka Connect and Avro write a date. They begin at midnight in UTC, unless there is a zone.
     Days,
+}
+
+impl TimeUnit {
+    /// Whether a count's fraction can be a second or more.
+    fn is_coarse(self) -> bool {
+        matches!(self, Self::Minutes | Self::Hours | Self::Days | Self::SpreadsheetDays)
+    }
+
+    /// Whether it is a part of a second.
+    pub(crate) fn is_fine(self) -> bool {
+        matches!(self, Self::Milliseconds | Self::Microseconds | Self::Nanoseconds)
+    }
 }
 
 impl FromStr for TimeUnit {
@@ -65,10 +82,14 @@ impl FromStr for TimeUnit {
             "milliseconds" => Ok(Self::Milliseconds),
             "microseconds" => Ok(Self::Microseconds),
             "nanoseconds" => Ok(Self::Nanoseconds),
+            "minutes" => Ok(Self::Minutes),
+            "hours" => Ok(Self::Hours),
             "ntp-seconds" => Ok(Self::NtpSeconds),
             "spreadsheet-days" => Ok(Self::SpreadsheetDays),
             "days" => Ok(Self::Days),
-            _ => Err("it is seconds, milliseconds, microseconds, nanoseconds, ntp-seconds, days or spreadsheet-days"),
+            _ => Err(
+                "it is seconds, milliseconds, microseconds, nanoseconds, minutes, hours, ntp-seconds, days or spreadsheet-days",
+            ),
         }
     }
 }
@@ -235,8 +256,8 @@ impl TimeFormat {
         if !text.contains(':') {
             if let Some(count) = whole_part(text) {
                 return match self.unit {
-                    Some(TimeUnit::SpreadsheetDays | TimeUnit::Days) => {
-                        self.days(text.replace(',', ".").parse().map_err(|_| OUT_OF_RANGE)?)
+                    Some(unit) if unit.is_coarse() => {
+                        self.coarse(text.replace(',', ".").parse().map_err(|_| OUT_OF_RANGE)?)
                     }
                     _ => self.count(count.into()),
                 };
@@ -268,7 +289,7 @@ impl TimeFormat {
         if let Some(pattern) = &self.pattern {
             return self.placed(pattern.read(&count.to_string()).ok_or(self.expected())?);
         }
-        let Some(seconds) = self.seconds_in(count) else { return self.days(count as f64) };
+        let Some(seconds) = self.seconds_in(count) else { return self.coarse(count as f64) };
         let seconds = Time::try_from(seconds).map_err(|_| resemblance(count).unwrap_or(self.expected()))?;
         self.counted(seconds.into()).map_err(|expected| {
             // The zone may have been given for a date or a day, which is then the better advice.
@@ -277,7 +298,7 @@ impl TimeFormat {
         })
     }
 
-    /// Since 1970, unless it counts days.
+    /// Since 1970, unless its unit is coarse.
     #[inline]
     fn seconds_in(&self, count: i128) -> Option<i128> {
         Some(match self.unit {
@@ -286,15 +307,19 @@ impl TimeFormat {
             Some(TimeUnit::Microseconds) => count.div_euclid(1_000_000),
             Some(TimeUnit::Nanoseconds) => count.div_euclid(1_000_000_000),
             Some(TimeUnit::NtpSeconds) => count - NTP_EPOCH_SECONDS,
-            Some(TimeUnit::SpreadsheetDays | TimeUnit::Days) => return None,
+            Some(TimeUnit::Minutes | TimeUnit::Hours | TimeUnit::SpreadsheetDays | TimeUnit::Days) => return None,
         })
     }
 
-    fn days(&self, days: f64) -> Result<Time, &'static str> {
-        let epoch_day = if self.unit == Some(TimeUnit::Days) { 0.0 } else { SPREADSHEET_EPOCH_DAY };
+    fn coarse(&self, count: f64) -> Result<Time, &'static str> {
         // A spreadsheet rounds the fraction, so the nearest second is the one that was meant.
-        let local = ((days - epoch_day) * DAY_SECONDS as f64).round() as i64;
-        if self.unit == Some(TimeUnit::Days) { self.local(local) } else { self.placed(Clock::Local(local)) }
+        let seconds = |count: f64, each: i64| (count * each as f64).round() as i64;
+        match self.unit {
+            Some(TimeUnit::Minutes) => self.counted(seconds(count, 60)),
+            Some(TimeUnit::Hours) => self.counted(seconds(count, 3_600)),
+            Some(TimeUnit::Days) => self.local(seconds(count, DAY_SECONDS)),
+            _ => self.placed(Clock::Local(seconds(count - SPREADSHEET_EPOCH_DAY, DAY_SECONDS))),
+        }
     }
 
     /// From the seconds since 1970 by a local clock, which is taken for UTC unless there is a zone.
@@ -341,7 +366,8 @@ impl TimeFormat {
                 "Unix seconds: it looks like seconds since 1900 (give --time-unit ntp-seconds, or --time-unit seconds if \
                  the 2090s are right)",
             ),
-            None | Some(TimeUnit::Seconds | TimeUnit::SpreadsheetDays | TimeUnit::Days) => None,
+            None | Some(TimeUnit::Seconds) => None,
+            Some(unit) if unit.is_coarse() => None,
             Some(_) => {
                 let is_early = |seconds| (0..MODERN_SECONDS.start).contains(&seconds);
                 resemblance(count).filter(|_| self.seconds_in(count).is_some_and(is_early))
@@ -378,13 +404,17 @@ fn resemblance(count: i128) -> Option<&'static str> {
     }
 }
 
-/// What a count before 1980 is, if it is a day or a month and not a counter.
+/// What a count before 1980 is, if it is a minute, an hour, a day or a month, and not a counter.
 pub(crate) fn small_count_resemblance(count: i128) -> Option<&'static str> {
     Some(if UNIX_DAYS.contains(&count) {
         "Unix seconds: it looks like days since 1970 (give --time-unit days, or --time-unit seconds if 1970 is right)"
     } else if SPREADSHEET_DAYS.contains(&count) {
         "Unix seconds: it looks like a spreadsheet's count of days (give --time-unit spreadsheet-days, or --time-unit \
          seconds if 1970 is right)"
+    } else if UNIX_HOURS.contains(&count) {
+        "Unix seconds: it looks like hours since 1970 (give --time-unit hours, or --time-unit seconds if 1970 is right)"
+    } else if UNIX_MINUTES.contains(&count) {
+        "Unix seconds: it looks like minutes since 1970 (give --time-unit minutes, or --time-unit seconds if 1970 is right)"
     } else if JULIAN_DAYS.contains(&count) {
         "Unix seconds: it looks like a Julian day. Export it as a date and a time (give --time-unit seconds if 1970 is right)"
     } else if is_date(count) {

@@ -286,7 +286,10 @@ mod tests {
             store.put(&indexes.key(&reference.name(&source)), object).await.unwrap();
             reference
         };
-        let leaf = |latest| IndexNode::Leaf { latest, entries: vec![IndexEntry { key: 0, row: 0 }] };
+        let leaf = |latest| IndexNode::Leaf {
+            latest,
+            entries: vec![IndexEntry { key: 0, row: 0, contents: Default::default() }],
+        };
         let [expired, live, unclaimed] = [put(leaf(10)).await, put(leaf(11)).await, put(leaf(12)).await];
         let root = put(IndexNode::Branch(vec![expired, live])).await;
         let segment = IndexSegment::name(&released, 0);

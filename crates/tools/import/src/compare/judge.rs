@@ -1,7 +1,8 @@
 //! Deciding what becomes of the new rows in each group of equal keys.
 
 use super::{
-    Comparison, Entry, FileIndex, Files, Holder, Occurrence, Omission, Repeats, Result, Source, Tallies, Tally,
+    Comparison, Contents, Entry, FileIndex, Files, Holder, Occurrence, Omission, Repeats, Result, Source, Tallies,
+    Tally,
 };
 use crate::row::Sketch;
 
@@ -83,6 +84,26 @@ impl Files<'_> {
         if ![Sketch::EXPIRED, Sketch(first.detail)].contains(&Sketch(repeat.detail)) {
             found.shared[number].reused_ids.grow_and_insert(repeat.row as usize);
             tally(&mut found.reused_ids, number, holder, repeat.row);
+        } else if Sketch(repeat.detail) != Sketch::EXPIRED {
+            self.judge_contents([first], holder, repeat, found);
+        }
+    }
+
+    /// Notes a row that is left out, if none of the calls that it may stand for has its weight or its fields.
+    fn judge_contents<'a>(
+        &self,
+        twins: impl IntoIterator<Item = &'a Occurrence> + Clone,
+        holder: Holder,
+        row: &Occurrence,
+        found: &mut Comparison,
+    ) {
+        let any = |is_alike: &dyn Fn(Contents) -> bool| {
+            twins.clone().into_iter().any(|twin| twin.contents == Contents::UNKNOWN || is_alike(twin.contents))
+        };
+        if !any(&|twin| twin.without_fields() == row.contents.without_fields()) {
+            tally(&mut found.other_weights, self.target_number(row), holder, row.row);
+        } else if row.contents.has_fields() && !any(&|twin| twin == row.contents) {
+            tally(&mut found.other_fields, self.target_number(row), holder, row.row);
         }
     }
 
@@ -102,9 +123,15 @@ impl Files<'_> {
     }
 
     /// A file's first occurrence of a call is the first that was applied, its second the second, and so on. So a file
-    /// that has a call three times, of which the cluster has two, brings one more. `brought` has the targets that bring
-    /// the call, once for each time that they do.
-    fn judge_copies(&self, old: &[Marked<'_>], own: &[Occurrence], brought: &mut Vec<usize>, found: &mut Comparison) {
+    /// that has a call three times, of which the cluster has two, brings one more. `brought` has the rows of targets
+    /// that bring the call.
+    fn judge_copies(
+        &self,
+        old: &[Marked<'_>],
+        own: &[Occurrence],
+        brought: &mut Vec<Occurrence>,
+        found: &mut Comparison,
+    ) {
         let number = self.target_number(&own[0]);
         let target = &self.targets[number];
         let sent = old.iter().filter(|(_, omission)| omission.is_none()).map(|&(occurrence, _)| occurrence);
@@ -116,13 +143,15 @@ impl Files<'_> {
         for (copy, occurrence) in own.iter().enumerate().filter(|(_, it)| it.row >= target.entry.claimed()) {
             let holder = if let Some(twin) = applied.get(copy) {
                 Holder::Known(self.source(twin))
-            } else if let Some(&earlier) = brought[..earlier].get(copy - applied.len()) {
-                Holder::Target(earlier)
+            } else if let Some(earlier) = brought[..earlier].get(copy - applied.len()) {
+                Holder::Target(self.target_number(earlier))
             } else {
                 found.rival = claimed.first().map(|it| self.source(it)).or(found.rival.take());
-                brought.push(number);
+                brought.push(*occurrence);
                 continue;
             };
+            let twins = applied.iter().copied().chain(&brought[..earlier]);
+            self.judge_contents(twins, holder.clone(), occurrence, found);
             self.leave_out(occurrence, holder, (copy >= certain).then_some(old), found);
         }
     }
@@ -155,7 +184,9 @@ impl Files<'_> {
             found.rival = undecided.first().map(|it| self.source(it)).or(found.rival.take());
             if let Some(twin) = unnamed.get(copy) {
                 *matched += 1;
-                self.leave_out(occurrence, Holder::Known(self.source(twin)), (copy >= certain).then_some(old), found);
+                let holder = Holder::Known(self.source(twin));
+                self.judge_contents(unnamed.iter().copied(), holder.clone(), occurrence, found);
+                self.leave_out(occurrence, holder, (copy >= certain).then_some(old), found);
             }
         }
     }

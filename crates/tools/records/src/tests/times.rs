@@ -240,3 +240,21 @@ fn a_date_of_digits_gets_back_the_zero_that_a_spreadsheet_dropped() {
         assert_eq!([read(&whole[1..]), read(&format!("{}.0", &whole[1..]))], [read(whole); 2], "{pattern}");
     }
 }
+
+#[test]
+fn minutes_hours_and_days_since_1970_are_read_only_in_their_own_unit() {
+    for (count, unit, time) in [
+        ("29645775", "minutes", QUARTER_PAST_EIGHT),
+        ("494096", "hours", QUARTER_PAST_EIGHT - 900),
+        ("494096.25", "hours", QUARTER_PAST_EIGHT),
+        ("20587", "days", QUARTER_PAST_EIGHT - 9 * 3600 - 900),
+    ] {
+        for wrong in [TimeFormat::default(), counting("milliseconds")] {
+            assert!(read(wrong, count).unwrap_err().contains(&format!("--time-unit {unit}")), "{count}");
+        }
+        assert_eq!(read(counting(unit), count), Ok(time), "{count}");
+    }
+    let in_zone = |epoch| read(TimeFormat { epoch, ..counting("hours") }, "494096.25");
+    assert!(in_zone(None).unwrap_err().contains("--epoch"));
+    assert_eq!(in_zone(Some(Epoch::Local)), Ok(QUARTER_PAST_EIGHT - 3600));
+}
