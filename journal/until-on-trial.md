@@ -28,6 +28,9 @@ So 3,000 calls of two months ago went into a window that ends now, with nothing 
 | Refuse the parameter | The last release's Rust client sends it with every import, true or false |
 | **Ignore it, and name the new meaning `take_old_calls`** | Chosen. A program that says this means it |
 
+**An import could also get history in while a new cluster still waited for its second worker.** The clocks were in doubt, so the status said that the window ended in 1970. The importer found no row old, and asked for all to be taken.
+The status now has no `window_end` until some time is known. An import then fails with the cause, and a feed waits.
+
 **One stray row decided where an import's window was to end.** The advice for a file of history named its latest row. With one row 200 days after a week of 5,040 calls, following it imported that row alone, and the window could not go back.
 `run` already doubted a window with under half of the calls of the fullest. The advice now uses the same code, and names the fullest.
 
@@ -56,4 +59,5 @@ The code that remains for leaps replays earlier logs, or keeps and copies their 
 ## What remains
 
 - A file of history with one row that is dated within today's window imports that row, and reports the rest as older than the window. The cluster then has a call, and cannot go back. Nothing tells it from a long file with a thin last week.
+- While the clocks of a cluster that has known the time are in doubt, an importer judges by the last sure time. Rows that prove old once the doubt ends are then taken and not counted as old. They would have been left out anyway.
 - A feed makes a dead letter of every call after a dated end, where it might wait. They apply after `advance` and a restart.

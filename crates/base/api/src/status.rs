@@ -106,7 +106,8 @@ pub struct Status {
     pub orders: Orders,
     /// How many seconds of stream time a call counts for at least, if the cluster has a window.
     pub window_s: Option<u32>,
-    /// Which dates that window takes, as of now. It is null without a window, and for a moment after a start.
+    /// Which dates that window takes, as of now. It is null without a window, for a moment after a start, and
+    /// while a new cluster does not know the time.
     #[serde(default)]
     pub window_end: Option<WindowEnd>,
     /// The time from which the window is counted, in Unix seconds.

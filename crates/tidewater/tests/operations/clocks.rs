@@ -414,6 +414,24 @@ async fn the_first_machine_of_a_new_cluster_dates_no_call_while_workers_are_miss
 }
 
 #[tokio::test]
+async fn history_that_is_imported_before_a_new_cluster_knows_the_time_does_not_get_in_once_it_does() {
+    let site = Site::new("");
+    let _ash = first_of_two(&site, 0).await;
+    assert!(!is_taken(&site, 1, None).await);
+    // An importer leaves out what these call old, and then has the rest taken whatever its age.
+    let early = site.client().bounds().await;
+    let _birch = worker(&site, "birch", 0);
+    until(async || is_taken(&site, 1, None).await).await;
+    let history = Edge { src: 1, dst: 2, weight: 1, time: (now() - YEAR) as Time };
+    for bounds in [early, site.client().bounds().await] {
+        match bounds {
+            Ok(bounds) => assert!(bounds.unwrap().judge(history).is_err(), "{bounds:?}"),
+            Err(error) => assert!(error.is_temporary(), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_operator_can_vouch_for_the_first_machine_of_a_new_cluster() {
     let site = Site::new("");
     let _ash = first_of_two(&site, 0).await;

@@ -13,7 +13,7 @@ use tidewater_api as api;
 use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_frontend::{Answer, Dates, Health};
 use tidewater_inquiry::Scorers;
-use tidewater_model::Rank;
+use tidewater_model::{Bounds, Rank};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::{Layout, Summary, Traffic, WorkerReport};
@@ -66,7 +66,10 @@ pub async fn status(
     status.checkpoints_failing |= cluster.are_checkpoints_failing();
     status.region = numbering.name();
     status.present = reader.agreed_time();
-    let is_known = |dates: &Dates| !(dates.bounds.is_now && reader.is_present_awaited());
+    // By a window that is said to end in 1970, an importer would find no call old, and have all of them taken.
+    let is_blank = |bounds: Bounds| bounds.until == 0 && status.present.is_none() && !bounds.take_old_calls;
+    let is_known =
+        |&Dates { bounds, .. }: &Dates| !(bounds.is_now && (reader.is_present_awaited() || is_blank(bounds)));
     status.window_end = reader.dates().filter(is_known).map(|dates| dates.widest().into());
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
