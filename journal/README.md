@@ -152,6 +152,7 @@ The branches are here, as they stood then: [writes, time and budgets](finer-rule
 - [The limits that the manual gained after 0.1.0](added-limits.md)
 - [Knowing a file whose reading has changed](changed-readings.md)
 - [A call is its id, and a writer is told what has become of it](spans-and-exact-answers.md)
+- [Trying to break spans and exact answers](trying-to-break-spans.md)
 - [Checksums of snapshots and cases](checksums-of-saved-files.md)
 - [Rows that were misread without a word](silent-misreadings.md)
 - [One handset is one](one-handset.md)

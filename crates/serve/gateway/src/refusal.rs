@@ -96,7 +96,7 @@ impl From<Void> for Refusal {
             Void::MeetsStreams { name, streamed } => {
                 let [first, last] = streamed.map(date);
                 let detail = format!(
-                    "a feed or another writer has sent calls dated from {first} to {last}, within the span of {name:?}. A \
+                    "a feed or another writer may have sent calls dated from {first} to {last}, within the span of {name:?}. A \
                      call that both have would count twice. Import only the earlier rows, with --before {first}, or give \
                      --not-streamed if no stream has any of the file's calls"
                 );

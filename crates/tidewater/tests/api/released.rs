@@ -140,6 +140,27 @@ async fn a_file_that_overlaps_one_of_the_releases_is_refused_and_is_compared_exa
     assert_eq!(total_weight(&cluster).await, before + 3);
 }
 
+#[tokio::test]
+async fn a_file_of_calls_that_were_streamed_to_the_release_is_refused_though_its_checkpoint_kept_no_times() {
+    use super::overlaps::{assert_imported, total_weight};
+
+    let release = Release::unpack();
+    let cluster = start(&["--workers", "2", "--restore", &release.path("backup")]).await;
+    let (before, spans) = (total_weight(&cluster).await, cluster.client().import_spans(0).await.unwrap());
+    let write = |time| fs::write(cluster.dir().join("calls"), format!("src,dst,time\n1,2,{time}\n")).unwrap();
+    let updates = fs::read_to_string(release.path("updates-0.csv")).unwrap();
+    let calls = updates.lines().filter(|row| row.contains(",insert,"));
+    let mut times = calls.map(|row| row.rsplit(',').next().unwrap().parse::<u32>().unwrap());
+    write(times.find(|time| spans.files.iter().all(|file| !(file.first..=file.last).contains(time))).unwrap());
+    let (code, said) = super::imports::import(&cluster, &["calls"]);
+    assert!(code == 1 && said.contains("--not-streamed"), "{said}");
+    let later = spans.streamed.last().unwrap()[1] + 1;
+    run(&cluster, &["advance", &later.to_string()]).unwrap();
+    write(later);
+    assert_imported(&cluster, &["calls"]);
+    assert_eq!(total_weight(&cluster).await, before + 1);
+}
+
 #[test]
 fn a_released_model_keeps_its_results() {
     let release = Release::unpack();

@@ -143,7 +143,7 @@ pub fn ensure_unstreamed(
         false => "rows of other times, as a file of their own".into(),
     };
     bail!(
-        "{}: a feed or another writer has sent calls dated from {first} to {last}, among this file's times. A call that \
+        "{}: a feed or another writer may have sent calls dated from {first} to {last}, among this file's times. A call that \
          both have would count twice. Import only {rows}, or give --not-streamed if no \
          stream has any of the file's calls",
         target.file.path().display()

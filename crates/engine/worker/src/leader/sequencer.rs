@@ -107,7 +107,12 @@ impl Serialize for Sequencer {
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Stored(mut sequencer, losses, appendix, supply) = Stored::deserialize(deserializer)?;
-        Arc::make_mut(&mut sequencer.sources).restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply);
+        let (StreamTime { time, waiting, .. }, has_appendix) = (sequencer.describe_time(), appendix.is_some());
+        let sources = Arc::make_mut(&mut sequencer.sources);
+        sources.restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply);
+        if !has_appendix {
+            sources.presume_streamed(waiting.map_or(time, |waiting| waiting.latest.max(time)));
+        }
         Ok(sequencer)
     }
 }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Entry, RETRY_PAUSE, Task, Watched, race};
-use tidewater_model::Position;
+use tidewater_host::{RETRY_PAUSE, Task, Watched, race};
+use tidewater_model::{Attributed, Omission, Position};
 use tidewater_protocol::control::{ControlState, Skips};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Outcome, Sources, Tally};
@@ -140,23 +140,39 @@ impl Follower {
     }
 
     async fn read_on(&self, skips: &Skips) -> Infallible {
-        let host = self.reader.control().host();
         loop {
-            let mut log = host.updates.read_after(self.position());
-            while let Ok(entry) = log.next().await
-                && entry.position == self.position() + 1
-            {
-                self.take_in(&entry, skips);
-            }
-            host.runtime.sleep(LAG_MAX).await;
+            self.read_while_sound(skips).await;
+            self.reader.control().host().runtime.sleep(LAG_MAX).await;
         }
     }
 
-    fn take_in(&self, entry: &Entry, skips: &Skips) {
-        let (record, logged) = (RecordId::new(entry.position, &entry.payload), skips.decode(entry));
+    /// It reads the last record again first, as the leader does: if the log has changed meanwhile, that is where it shows.
+    async fn read_while_sound(&self, skips: &Skips) -> Option<Infallible> {
+        let (position, last) = self.known.with(|known| (known.position, known.recent.back().map(|last| last.0)));
+        let mut log = self.reader.control().host().updates.read_after(position - u64::from(last.is_some()));
+        if let Some(checksum) = last {
+            let entry = log.next().await.ok()?;
+            if RecordId::new(entry.position, &entry.payload) != (RecordId { position, checksum }) {
+                self.known.update(|known| known.is_refuted = true);
+                return None;
+            }
+        }
+        loop {
+            let entry = log.next().await.ok().filter(|entry| entry.position == self.position() + 1)?;
+            let logged = match skips.decode(&entry) {
+                Ok(logged) => Some(logged),
+                // The leader may be able to read it, or have it in a checkpoint. If not, the cluster halts.
+                Err(error) if Omission::of_record(&error).may_lose_updates => return None,
+                Err(_) => None,
+            };
+            self.take_in(RecordId::new(entry.position, &entry.payload), logged);
+        }
+    }
+
+    /// A stray record is `None`. The cluster goes on only without it.
+    fn take_in(&self, record: RecordId, logged: Option<Attributed>) {
         self.known.update(|known| {
-            // The cluster halts at a record that cannot be read, and goes on only without it.
-            let outcome = logged.ok().map(|logged| known.sources.take_in(record.position, logged));
+            let outcome = logged.map(|logged| known.sources.take_in(record.position, logged));
             if known.recent.len() == KEPT_MAX {
                 known.recent.pop_front();
             }
@@ -187,5 +203,107 @@ impl Follower {
 
     fn declared(&self) -> Position {
         self.reader.control().read(|state| state.declared().cutoff)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use itertools::Itertools;
+    use tidewater_host::{Entry, Host, Log, LogError, LogReader};
+    use tidewater_model::{Batch, Change, Record, Source};
+    use tidewater_testkit::example_cluster;
+
+    use super::*;
+    use crate::Frontend;
+
+    /// One gateway's view of the log, which has other bytes at some positions. Its readers fail once that changes.
+    struct Distorted {
+        log: Arc<dyn Log>,
+        shown: Arc<Watched<BTreeMap<Position, Bytes>>>,
+    }
+
+    struct DistortedReader {
+        reader: Box<dyn LogReader>,
+        shown: Arc<Watched<BTreeMap<Position, Bytes>>>,
+        at_start: BTreeMap<Position, Bytes>,
+    }
+
+    #[async_trait]
+    impl Log for Distorted {
+        async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+            self.log.append(payload).await
+        }
+
+        async fn end_hint(&self) -> Result<Position, LogError> {
+            self.log.end_hint().await
+        }
+
+        async fn check_appends(&self) -> Result<(), LogError> {
+            self.log.check_appends().await
+        }
+
+        fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+            let (shown, at_start) = (Arc::clone(&self.shown), self.shown.with(|shown| shown.clone()));
+            Box::new(DistortedReader { reader: self.log.read_after(position), shown, at_start })
+        }
+
+        async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+            self.log.trim_before(position).await
+        }
+    }
+
+    #[async_trait]
+    impl LogReader for DistortedReader {
+        async fn next(&mut self) -> Result<Entry, LogError> {
+            let Entry { position, payload } = self.reader.next().await?;
+            if self.shown.with(|shown| *shown != self.at_start) {
+                return Err(LogError::Untrustworthy("it has changed".into()));
+            }
+            Ok(Entry { position, payload: self.at_start.get(&position).cloned().unwrap_or(payload) })
+        }
+    }
+
+    fn flag(seq: u64) -> Bytes {
+        Record::Batch(Batch::numbered(Source::new("desk").unwrap(), seq, [Change::Flag(1)])).encode()
+    }
+
+    /// The ids that a gateway takes for used, once the log has 1 and then 3, if it was shown `instead` for the first.
+    fn ids_taken_for_used(instead: Bytes, is_put_back: bool) -> Vec<u64> {
+        let cluster = example_cluster(1);
+        let host = cluster.host();
+        cluster.block_on(async {
+            let other = Frontend::connect(host.clone()).await.unwrap();
+            let shown = Arc::<Watched<BTreeMap<_, _>>>::default();
+            shown.update(|shown| shown.insert(1, instead));
+            let updates = Arc::new(Distorted { log: Arc::clone(&host.updates), shown: Arc::clone(&shown) });
+            let outcomes = Outcomes::follow(&Frontend::connect(Host { updates, ..host.clone() }).await.unwrap().reader);
+            assert_eq!(other.writer.append(flag(1)).await, Ok(1));
+            host.runtime.sleep(10 * LAG_MAX).await;
+            if is_put_back {
+                shown.update(BTreeMap::clear);
+            }
+            let end = other.writer.append(flag(3)).await.unwrap();
+            let used = |sources: &Sources| sources.seen().flat_map(|(_, run)| run).sorted().collect();
+            outcomes.look(end, used).await.unwrap().1
+        })
+    }
+
+    #[test]
+    fn a_record_that_only_the_gateway_cannot_read_still_uses_its_ids() {
+        // Its version, as a later release might write it, and its last byte.
+        for (index, is_put_back) in itertools::iproduct!([4, flag(1).len() - 1], [false, true]) {
+            let mut unreadable = flag(1).to_vec();
+            unreadable[index] ^= 0x40;
+            assert_eq!(ids_taken_for_used(unreadable.into(), is_put_back), [1, 3], "byte {index}, {is_put_back}");
+        }
+    }
+
+    #[test]
+    fn a_record_that_the_log_no_longer_has_uses_no_id() {
+        assert_eq!(ids_taken_for_used(flag(2), true), [1, 3]);
     }
 }

@@ -419,6 +419,14 @@ impl Sources {
         });
     }
 
+    /// For a checkpoint that kept no streamed times, and has no call after `latest`. If anything but files was written,
+    /// any second up to then that no file holds may have been streamed.
+    pub fn presume_streamed(&mut self, latest: Time) {
+        if self.seen().any(|(source, _)| !self.imports.brings_a_file(&source)) {
+            self.supply.unheld_through(latest).into_iter().for_each(|span| self.appendix.streamed.add_roughly(span));
+        }
+    }
+
     fn seen_of(&self, source: Option<Source>) -> &Seen {
         source.and_then(|source| self.entries.get(&source)).map_or(&Seen::Nothing, |entry| &entry.seen)
     }
