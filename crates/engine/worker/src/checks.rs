@@ -44,7 +44,7 @@ const TRIALS_AT_FULL_RATE: usize = 32;
 pub(crate) struct Findings {
     results: CheckResults,
     slow_link: Option<SlowLink>,
-    /// A peer that has found its link to this worker slow. This end may never wait for it, and yet be the one to give way.
+    /// A peer whose link to this worker or its machine has been found slow. This end may never wait for it, and yet be the one to give way.
     slow_asker: Option<Member>,
 }
 
@@ -175,6 +175,9 @@ impl SelfChecks {
             {
                 if is_link_at_fault(time, [self.findings.lock().results, theirs]) {
                     let blamed_time = gives_way(&self.member, &peer, &epoch).then_some(time);
+                    if blamed_time.is_some() && last_slow.as_ref().is_none_or(|(last, _)| *last != peer) {
+                        self.tell_own_machine(&peer, &epoch).await;
+                    }
                     slow_link = Some(SlowLink { peer: peer.clone(), blamed_time });
                     suspect = Some(peer);
                 } else if peer.machine == self.member.machine {
@@ -192,6 +195,15 @@ impl SelfChecks {
             }
             self.findings.lock().slow_link = slow_link;
         }
+    }
+
+    /// Has this machine's other workers time their links to a peer too. They share this one's, though no route may use theirs.
+    async fn tell_own_machine(&self, peer: &Member, epoch: &Epoch) {
+        let me = &self.member;
+        let others =
+            epoch.members.iter().filter(|it| it.machine == me.machine && it.machine != peer.machine && *it != me);
+        let addresses = Vec::from_iter(others.map(|member| member.address.clone()));
+        ask_all(&self.host, &addresses, &to_worker::Checks { slow_asker: Some(peer.clone()) }, LIMIT).await;
     }
 
     /// How long it takes to call a peer and be called back. Delays vary, so unless that is quick it is a mean of several.

@@ -238,7 +238,7 @@ requests! {
         /// News of a superstep that the control log has as complete, or of a later one of its epoch, with the layout.
         Completed { proof: Proof } -> Option<News>;
         /// Its latest checks, and the peer to which it has found its link slow. An asker that has found this link slow
-        /// names itself.
+        /// names itself, or to the other workers of its machine, the far end.
         Checks { slow_asker: Option<Member> } -> (CheckResults, Option<Member>);
         /// Whether its store has an object. The four `Store` requests are for a peer that cannot reach the store, and
         /// are answered with `None` if this worker cannot either.
