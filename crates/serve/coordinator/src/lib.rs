@@ -273,6 +273,11 @@ impl Coordinator {
         let control = &Control::connect(&self.host).await?;
         settings::check_window(control, &self.start)?;
         provenance::check(&self.host, control).await?;
+        // The store may have been out until now, and a witness that restarts votes only beside one that has a mark.
+        let is_new = control.read(|state| state.cluster().is_none());
+        if let Some(site) = self.start.site.as_ref().filter(|site| is_new && !site.store.is_empty()) {
+            tidewater_cluster::site::mark(site, control).await;
+        }
         settings::begin_window(control, &self.start, self.dates.until).await?;
         control.read(|state| settings::explain(state, &self.start));
         let is_replaced = control.read(|state| state.has_replaced(&self.start));

@@ -62,7 +62,7 @@ async fn enter(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -
 
 /// Until the first checkpoint, nothing else in the store shows that it is the cluster's. A store that is out, or that
 /// some cluster has used already, is left alone.
-async fn mark(site: &Site, control: &Control) {
+pub async fn mark(site: &Site, control: &Control) {
     let host = control.host();
     let marking = async {
         if host.store.list(MARKS).await.is_ok_and(|marks| marks.is_empty()) {

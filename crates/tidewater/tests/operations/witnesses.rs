@@ -289,6 +289,27 @@ async fn logs_whose_witnesses_have_all_lost_their_disks_go_on_only_at_an_operato
 }
 
 #[tokio::test]
+async fn a_cluster_whose_store_came_late_outlives_a_crash_before_it_has_saved_anything() {
+    let cluster = ByHand::new();
+    let unreadable = ["store/anchors", "store/clusters"].map(|name| cluster.path(name));
+    fs::create_dir_all(cluster.path("store")).unwrap();
+    unreadable.iter().for_each(|folder| symlink(folder, folder).unwrap());
+    let nodes = cluster.start_all();
+    let are_waiting = || nodes[..2].iter().all(|node| node.output().contains("has seen that its store is empty"));
+    tidewater_harness::wait_for("the coordinators to wait for the store", || are_waiting().then_some(()));
+    unreadable.iter().for_each(|folder| fs::remove_file(folder).unwrap());
+    let first = cluster.must_flag(0, 100).await;
+    drop(nodes);
+
+    // The first write need not wait for any of these.
+    for name in ["store/anchors", "store/clusters", "store/checkpoints"] {
+        drop(fs::remove_dir_all(cluster.path(name)));
+    }
+    let _nodes = cluster.start_all();
+    assert!(cluster.must_flag(0, 101).await > first);
+}
+
+#[tokio::test]
 async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice() {
     let cluster = ByHand { accepts_loss: true, ..ByHand::new() };
     let nodes = cluster.start_all();

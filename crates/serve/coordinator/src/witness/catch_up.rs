@@ -325,6 +325,13 @@ mod tests {
     }
 
     #[test]
+    fn a_newcomer_does_not_make_up_for_lost_disks() {
+        assert!(!catches_up("abc", "bc", false, &[('b', false), ('c', false)], true));
+        assert!(catches_up("abc", "bc", false, &[('b', false), ('c', true)], true));
+        assert!(!catches_up("abcde", "cde", false, &[('b', false), ('c', false), ('d', false), ('e', true)], true));
+    }
+
+    #[test]
     fn witnesses_that_have_lost_their_disks_do_not_speak_for_each_other() {
         assert!(!catches_up("abcde", "abcde", false, &[('b', false), ('c', true), ('d', true)], true));
         assert!(catches_up("abcde", "abcde", false, &[('b', true), ('c', true), ('d', true)], true));

@@ -52,9 +52,11 @@ impl Witness {
     }
 }
 
-/// The lists whose majorities a witness has to know of. A newcomer has had no part in those of the present one.
+/// The lists whose majorities a witness has to know of. A newcomer must too, or it would pass for one that remembers.
 fn lists_that_voted(state: &ControlState, own: &Address) -> Vec<Vec<Address>> {
-    let present = state.enrolled_witnesses().contains(own).then(|| state.witnesses());
+    let (enrolled, mut present) = (state.enrolled_witnesses(), state.witnesses());
+    present.retain(|witness| enrolled.contains(own) || enrolled.contains(witness));
+    let present = Some(present).filter(|list| enrolled.contains(own) || list.len() > 1);
     state.handover().into_iter().flat_map(|it| it.former_lists.clone()).chain(present).collect()
 }
 

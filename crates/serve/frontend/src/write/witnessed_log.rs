@@ -26,8 +26,8 @@ use crate::limits::write_witnessed_log::{
     LAG_MAX, LOOK_UPS_MAX, MEMORY_LIMIT, RECHECK_PAUSE, RECORDS_PER_VOTE_MAX, WAIT,
 };
 
-const NO_MAJORITY: &str =
-    "most witnesses do not answer: coordinators are down, or this gateway's logs are not the cluster's";
+const NO_MAJORITY: &str = "most witnesses do not answer: coordinators are down, or have started and wait for the \
+    store, or this gateway's logs are not the cluster's";
 const NO_ROOM: &str = "too few coordinators have room on their disks. Writes resume once a checkpoint lets them delete \
     old records, or room is made";
 

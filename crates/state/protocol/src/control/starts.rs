@@ -63,8 +63,9 @@ impl Start {
 #[allow(missing_docs)]
 pub enum SettingsConflict {
     #[error(
-        "this coordinator's settings differ from the cluster's, and after an upgrade those of {0} decide, since it was the \
-         active one. Start that with the same settings, or if it is gone for good, take it off `coordinators`"
+        "this coordinator's settings differ from the cluster's, if only in this release's defaults, and after an upgrade \
+         those of {0} decide, since it was the active one. Start that with the same settings, or if it is gone for good, \
+         take it off `coordinators`"
     )]
     Awaits(Address),
     #[error(
