@@ -15,6 +15,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [fault-model](fault-model.md) | Attempts to refute that four bugs cannot be mended, and what became of each bug of release 0.1.0 |
 | [anchors](anchors.md) | Why coordinators witness both logs in the place of receipts in the store, what that costs, and what pauses now |
 | [witnesses-that-cannot-know](witnesses-that-cannot-know.md) | Pausing in the place of guessing: lost disks, unseen rebuilds, imports with one copy, disputes, pins and standbys |
+| [witnesses-tried](witnesses-tried.md) | Those rules on real processes: a late store, a newcomer, and a slow link that left out part of a machine |
 | [s3-mismatches](s3-mismatches.md) | Five places where the store's code and S3 were said to differ, and which of them did |
 | [durability](durability.md) | Why Kafka keeps the copies, in one partition, and Tidewater has no consensus of its own |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
