@@ -76,6 +76,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots |
 | [sql-doubts](sql-doubts.md) | SQL on rounded times, dropped calls and caps: bounds, probes, and exact fractions |
+| [sql-tried](sql-tried.md) | A second trial of that: orders, overflow, spans in aggregates, calls without fields, and rules at a cap |
 | [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
 | [frozen-gateways](frozen-gateways.md) | When a client repeats a request elsewhere |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |

@@ -1,5 +1,7 @@
 # SQL on what is not kept
 
+[A second trial](sql-tried.md) supersedes what this says of orders, and of rules at a cap.
+
 ## The problem
 
 A trial with 2.3 million records asked twenty questions, and four got wrong numbers with status 200. Edges of the last hour were 437 for 21,510, since their times are rounded to a day.

@@ -156,6 +156,8 @@ export interface Alert extends Profile {
   previous_score: number;
   /** Only a rule's alert has this. It has the columns of the rule's program, and so may have no score. */
   matches?: boolean;
+  /** False if one of its counts has reached a cap. */
+  complete?: boolean;
 }
 
 export type AlertEvent =

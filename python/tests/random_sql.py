@@ -83,7 +83,7 @@ class Generator:
         return self._draw.choice([*plain, "count(*)", f"count(DISTINCT {self._key()})", f"avg({value} % 1000)"])
 
     def _number(self, depth: int) -> str:
-        """Products stay within 128 bits, where DuckDB would fail and Tidewater saturate."""
+        """Products stay within 128 bits, beyond which both DuckDB and Tidewater fail."""
         draw = self._draw
         if depth == 0 or draw.random() < 0.3:
             return draw.choice([*self._id_columns, *self._number_columns, f"({draw.randint(-3, 90)})«¦::HUGEINT»"])

@@ -66,6 +66,7 @@ def question(draw: random.Random) -> str:
     when = f"{draw.choice(['<', '<=', '>', '>=', '=', '<>'])} stream_time() - {ago}"
     who = draw.choice(["> 0", "< 30", *(f"= {id}" for id in (BUSY, ROAMER, QUIET, *draw.sample(range(1, 30), 4)))])
     when_called, kind = draw.choice(["time", "first_time"]), draw.choice(["'imei'", "'cell'"])
+    aggregate = draw.choice(["sum", "avg", "min"])
     count = draw.choice(["handsets", "cells", "hour_calls", "hour_seconds"])
     many = f"{draw.choice(['<', '>=', '>', '='])} {draw.choice([1, 8, 12, 16, 40, 1_024, 1_200, 1_500])}"
     return draw.choice(
@@ -74,6 +75,11 @@ def question(draw: random.Random) -> str:
             f"SELECT sum(CASE WHEN {when_called} {when} THEN weight END) FROM edges WHERE src {who}",
             f"SELECT src FROM edges WHERE src {who} GROUP BY src HAVING {draw.choice(['min', 'max'])}(time) {when}",
             f"SELECT dst FROM edges WHERE src {who} ORDER BY {when_called} DESC, dst LIMIT 1",
+            f"SELECT src, dst FROM edges WHERE src {who} ORDER BY {when_called}, src, dst OFFSET {draw.randrange(3)}",
+            f"SELECT coalesce({aggregate}(CASE WHEN time {when} THEN 0 ELSE 1 END), 0) FROM calls WHERE src {who}",
+            f"SELECT count(CASE WHEN NOT time {when} THEN 1 END) FROM calls WHERE src {who}",
+            f"SELECT src FROM calls WHERE src {who} GROUP BY src HAVING NOT max(time) {when}",
+            f"SELECT {draw.choice(['DISTINCT time % 7', 'count(DISTINCT time % 7)'])} FROM calls WHERE src {who}",
             f"SELECT count(*), avg(duration) FROM calls WHERE src {who} AND time {when}",
             f"SELECT src FROM calls WHERE src {who} AND NOT time {when} GROUP BY src",
             f"SELECT count(CASE WHEN time {when} THEN 1 END) FROM calls WHERE src {who}",
@@ -97,7 +103,7 @@ def test_an_answer_is_that_of_all_calls_or_is_refused_or_says_that_it_is_not_com
     truth.execute(TRUTH)
     outcomes = Counter[str]()
     warnings.simplefilter("ignore", tidewater.IncompleteWarning)
-    for seed in range(700):
+    for seed in range(900):
         sql = question(random.Random(seed))
         try:
             answer = client.query(sql)
@@ -113,6 +119,57 @@ def test_an_answer_is_that_of_all_calls_or_is_refused_or_says_that_it_is_not_com
     bounds = client.query("SELECT src, dst, time_min, time_max FROM edges").rows
     assert all(low <= true_times[src, dst] <= high < low + DAY for src, dst, low, high in bounds)
     assert client.query("SELECT time FROM edges LIMIT 1").time_resolution_s == DAY
+
+
+def test_rows_are_in_the_order_of_their_true_times_or_refused(start: Callable[..., Cluster]) -> None:
+    client = start("--window", "7d").client()
+    client.write([call(QUIET, 1, 0), call(QUIET, 2, 3 * DAY), call(QUIET, 3, 6 * DAY), call(QUIET, 4, 6 * DAY + 1)])
+    client.write(call(src, CALLEE, 60 * src) for src in range(1, 30))
+    latest = f"SELECT dst FROM edges WHERE src = {QUIET} ORDER BY time DESC"
+    assert client.query(f"{latest} LIMIT 2").rows == [[1], [2]]
+    for sql in (latest, f"SELECT src, time FROM edges WHERE dst = {CALLEE} ORDER BY time"):
+        with pytest.raises(tidewater.Refused, match="ORDER BY time_min"):
+            client.query(sql)
+
+
+@pytest.mark.filterwarnings("ignore::tidewater.IncompleteWarning")
+def test_calls_without_fields_and_longer_than_is_stored_do_not_go_unnoticed(start: Callable[..., Cluster]) -> None:
+    lately = "SELECT count(*) FROM calls WHERE time > stream_time() - 600"
+    for options in [(), ("--window", "7d")]:
+        client = start(*options).client()
+        client.write([Insert(BUSY, CALLEE, time=NOW), Insert(QUIET, CALLEE, time=NOW - 3 * DAY)])
+        with pytest.raises(tidewater.Refused, match="without fields"):
+            client.query(lately)
+    client.write([call(BUSY, CALLEE, 0), call(QUIET, CALLEE, 0), call(ROAMER, CALLEE, 66_000, 66_000)])
+    for sql, rows, is_complete in [
+        (lately, [[2]], False),
+        (f"{lately} AND src = {QUIET}", [[1]], True),
+        ("SELECT count(*) FROM calls WHERE duration > 600", [[1]], True),
+        ("SELECT count(*) FROM calls WHERE duration < 65800", [[3]], False),
+        ("SELECT max(duration) FROM calls", [[65_535]], False),
+        (f"SELECT max(duration) FROM calls WHERE src <> {ROAMER}", [[0]], True),
+    ]:
+        answer = client.query(sql)
+        assert (answer.rows, answer.complete) == (rows, is_complete), sql
+    with pytest.raises(tidewater.Refused, match="duration stops counting"):
+        client.query("SELECT src FROM calls WHERE duration > 86400")
+
+
+def test_a_rule_tells_of_a_caller_whom_a_cap_may_hide(start: Callable[..., Cluster]) -> None:
+    client = start("--window", "7d", "--programs", "recent").client()
+    events = client.alerts_where("hour_unanswered >= 300")
+    for calls, expected in [
+        ([call(QUIET, n, 0) for n in range(1_000, 1_300)], (QUIET, True, True)),
+        ([call(BUSY, n, 900, n % 5) for n in range(1_000, 3_000)], (BUSY, False, False)),
+        ([call(BUSY, n, 0) for n in range(1_000, 1_300)], (BUSY, True, False)),
+    ]:
+        client.write(calls)
+        superstep, told = client.status().superstep, list[Any]()
+        for event in events:
+            told += event.alerts if isinstance(event, tidewater.Alerts) else []
+            if event.superstep >= superstep:
+                break
+        assert [(it["id"], it["matches"], it.get("complete", True)) for it in told] == [expected]
 
 
 def test_every_interface_tells_a_cap_from_a_total_and_gives_counts_that_can_be_subtracted(

@@ -78,6 +78,8 @@ class Pinned:
 
     def streamed(self, sql: str) -> Counter[tuple[Any, ...]]:
         table = parquet(self._request("POST", "query?format=parquet", {"sql": sql, "stream": True}))
+        # A span of `calls` is marked, since most callers also have calls without fields.
+        table = table if self.was_complete else table.drop_columns("complete")
         return Counter(zip(*(column.to_pylist() for column in table.columns), strict=True))
 
     def release(self) -> None:

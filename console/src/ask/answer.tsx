@@ -39,7 +39,7 @@ export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
       {complete === false && (
         <p class="remark">
           This answer may not be complete. A caller keeps only 16 handsets, 8 cells and 1,024 calls, each call for an
-          hour, and a walk stops at max_degree.
+          hour and only if it came with fields. A duration stops at 65,535 s, and a walk at max_degree.
         </p>
       )}
       {step !== undefined && step > 1 && (

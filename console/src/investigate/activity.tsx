@@ -29,7 +29,7 @@ async function countOthers(id: Id, handsets: string) {
 
 export function Handsets({ id }: { id: Id }) {
   const own = useOnce(id, () =>
-    query(`SELECT kind, value, time FROM links WHERE subscriber = ${id} ORDER BY time DESC`),
+    query(`SELECT kind, value, time FROM links WHERE subscriber = ${id} ORDER BY time_min DESC`),
   );
   const [handsets, cells] = ["imei", "cell"].map((wanted) => own.value?.rows.filter(([kind]) => kind === wanted) ?? []);
   const step = useStep();

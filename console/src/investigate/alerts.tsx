@@ -207,7 +207,7 @@ function Row({ entry }: { entry: Entry }) {
       </tr>
     );
   }
-  const { id, score, scored, previous_score, matches } = entry.alert;
+  const { id, score, scored, previous_score, matches, complete } = entry.alert;
   const hasRisen = score > previous_score;
   return (
     <tr>
@@ -216,7 +216,9 @@ function Row({ entry }: { entry: Entry }) {
         <Subscriber id={id} />
       </td>
       <td class="number">
-        {matches !== undefined ? (
+        {matches === false && complete === false ? (
+          <b>at a cap, may match</b>
+        ) : matches !== undefined ? (
           <b class={`toned ${matches ? "high" : "good"}`}>{matches ? "matches" : "no longer"}</b>
         ) : (
           <>

@@ -268,7 +268,8 @@ class Client:
         """
         answer = self._read(Rows, "/v1/query", {}, msgspec.json.encode({"sql": sql}))
         if not answer.complete:
-            warnings.warn("the answer may not be complete, since a cap has left something out", IncompleteWarning, 2)
+            why = "a cap has left something out, or calls came without fields"
+            warnings.warn(f"the answer may not be complete: {why}", IncompleteWarning, 2)
         return answer
 
     def number(self, text: str, *, region: str | None = None) -> int:

@@ -94,7 +94,7 @@ class EarlyWarning(UserWarning):
 
 
 class IncompleteWarning(UserWarning):
-    """A query's answer may depend on what a cap has left out."""
+    """A query's answer may depend on what a cap has left out, or on calls that came without fields."""
 
 
 class LateWarning(UserWarning):

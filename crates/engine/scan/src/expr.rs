@@ -44,6 +44,8 @@ pub enum Expr {
     MayHold(Box<Expr>),
     /// Whether those may leave an expression more than one value. The outcome is never null.
     IsUnsettled(Box<Expr>),
+    /// Whether an operator or a column within an expression has the greatest or the least value. It is never null.
+    Saturates(Box<Expr>),
 }
 
 /// An operator with two operands.
@@ -94,6 +96,9 @@ impl Expr {
                 rows.map(|(value, (low, high))| and(at_most(low, *value), at_most(*value, high))).collect()
             }
             Self::All(conditions) => conditions.iter().fold(constant(1), |so_far, condition| {
+                if so_far.iter().all(|&outcome| outcome == 0) {
+                    return so_far;
+                }
                 pairs(&so_far, &of(condition)).map(|(left, right)| and(left, right)).collect()
             }),
             Self::Any(conditions) => conditions.iter().fold(constant(0), |so_far, condition| {
@@ -138,7 +143,25 @@ impl Expr {
             Self::IsUnsettled(it) => {
                 ranges::of(it, batch, sets).iter().map(|range| range.is_unsettled().into()).collect()
             }
+            Self::Saturates(it) => {
+                let mut found = constant(0);
+                Self::clone(it).note_saturation(batch, sets, &mut found);
+                found
+            }
         })
+    }
+
+    /// Evaluates it one operation at a time, and sets `found` in the rows where one saturates.
+    fn note_saturation(mut self, batch: &Batch, sets: &[Vec<Value>], found: &mut [Value]) -> Vec<Value> {
+        let operands = self.operands_mut().iter_mut().enumerate();
+        let operands = operands.map(|(at, operand)| std::mem::replace(operand, Self::Column(at)));
+        let columns = Vec::from_iter(operands.map(|operand| operand.note_saturation(batch, sets, found)));
+        let input = if columns.is_empty() { batch } else { &Batch::new(batch.rows(), columns) };
+        let values = self.evaluate(input, sets).into_owned();
+        if matches!(self, Self::Column(_) | Self::Binary(..)) {
+            found.iter_mut().zip(&values).filter(|&(_, &value)| is_saturated(value)).for_each(|(found, _)| *found = 1);
+        }
+        values
     }
 
     /// The expressions directly within this one.
@@ -153,7 +176,8 @@ impl Expr {
             | Self::Is(operand, _)
             | Self::Like(operand, _)
             | Self::MayHold(operand)
-            | Self::IsUnsettled(operand) => std::slice::from_ref(operand),
+            | Self::IsUnsettled(operand)
+            | Self::Saturates(operand) => std::slice::from_ref(operand),
         }
     }
 
@@ -169,7 +193,8 @@ impl Expr {
             | Self::Is(operand, _)
             | Self::Like(operand, _)
             | Self::MayHold(operand)
-            | Self::IsUnsettled(operand) => std::slice::from_mut(operand),
+            | Self::IsUnsettled(operand)
+            | Self::Saturates(operand) => std::slice::from_mut(operand),
         }
     }
 
@@ -238,6 +263,11 @@ impl Operator {
             Self::Ratio => each(without_zero_divisors(pairs), fraction::encode),
         }
     }
+}
+
+/// Whether a value is one at which arithmetic stops.
+pub fn is_saturated(value: Value) -> bool {
+    value == Value::MAX || value == -Value::MAX
 }
 
 fn each<T: Into<Value>>(

@@ -38,7 +38,7 @@ mod row_set;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::Batch;
-pub use self::expr::{Expr, Operator, is_like};
+pub use self::expr::{Expr, Operator, is_like, is_saturated};
 pub use self::fraction::as_float;
 pub use self::groups::{Aggregate, Grouping};
 pub use self::output::{Output, SortKey};

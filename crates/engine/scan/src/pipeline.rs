@@ -45,13 +45,17 @@ pub struct Partial {
 impl Pipeline {
     /// The table's columns that it reads, in order.
     pub fn columns(&self) -> Vec<usize> {
-        let after_filter = match &self.grouping {
+        Expr::columns_of(self.filter.iter().chain(self.row_values()))
+    }
+
+    /// What it works out from each of the table's rows that passes the filter.
+    pub fn row_values(&self) -> Vec<&Expr> {
+        match &self.grouping {
             Some(Grouping { keys, aggregates, .. }) => {
                 Vec::from_iter(keys.iter().chain(aggregates.iter().filter_map(Aggregate::operand)))
             }
             None => Vec::from_iter(&self.output.columns),
-        };
-        Expr::columns_of(self.filter.iter().chain(after_filter))
+        }
     }
 
     /// How many values each of the table's rows can add.

@@ -62,7 +62,7 @@ pub(crate) fn of(expr: &Expr, batch: &Batch, sets: &[Vec<Value>]) -> Vec<Range> 
             let [lows, highs] = bounds.each_ref().map(|bound| bound.evaluate(batch, sets));
             lows.iter().zip(&*highs).map(|(&low, &high)| Range::only(low).union(Range::only(high))).collect()
         }
-        Expr::Column(_) | Expr::Constant(_) | Expr::MayHold(_) | Expr::IsUnsettled(_) => {
+        Expr::Column(_) | Expr::Constant(_) | Expr::MayHold(_) | Expr::IsUnsettled(_) | Expr::Saturates(_) => {
             expr.evaluate(batch, sets).iter().copied().map(Range::only).collect()
         }
         Expr::Binary(operator, operands) => binary(*operator, &of(&operands[0]), &of(&operands[1])),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
 use tidewater_model::Fields;
 use tidewater_records::links;
-use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value};
+use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value, is_saturated};
 
 use crate::choices::{case, coalesce, like};
 use crate::error::{Result, invalid};
@@ -39,12 +39,13 @@ pub(crate) struct Binder<'a> {
 }
 
 impl Typed {
-    /// An operation on constants is worked out at once. A fraction keeps its two parts, so that it stays exact.
+    /// An operation on constants is worked out at once. A fraction keeps its two parts, so that it stays exact, and an
+    /// overflow is left for a probe to find.
     pub(crate) fn new(expr: Expr, shown_as: Type) -> Self {
         let is_constant = !matches!(expr, Expr::Column(_) | Expr::In(..) | Expr::Binary(Operator::Ratio, _))
             && expr.operands().iter().all(|operand| matches!(operand, Expr::Constant(_)));
-        let expr = if is_constant { Expr::Constant(expr.evaluate(&Batch::new(1, Vec::new()), &[])[0]) } else { expr };
-        Self { expr, shown_as }
+        let value = is_constant.then(|| expr.evaluate(&Batch::new(1, Vec::new()), &[])[0]);
+        Self { expr: value.filter(|&value| !is_saturated(value)).map_or(expr, Expr::Constant), shown_as }
     }
 
     fn number(value: Value) -> Self {

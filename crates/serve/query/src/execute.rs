@@ -14,7 +14,7 @@ use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScannedTable};
 use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeline, ROWS_MAX, Value};
 
 use crate::access::{can_read_callees, named_ids, prefers_callees, simplify_counts_of_edges};
-use crate::doubts::{Doubt, Probe};
+use crate::doubts::{Doubt, NO_FIELDS, Probe};
 use crate::error::{QueryError, Result, invalid};
 use crate::memory::{Charge, Memory};
 use crate::plan::{Plan, Set, Source};
@@ -60,6 +60,9 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture
             }
         }
         let (mut cells, width) = (outcome?, run.pipeline.output.columns.len());
+        if let Some(order) = &plan.rounded_order {
+            order.check(&run.pipeline.output, plan.offset, &mut cells)?;
+        }
         let mut places = 0..;
         cells
             .retain(|_| places.next().is_some_and(|at| at / width >= plan.offset && at % width < plan.columns().len()));
@@ -138,6 +141,9 @@ impl Run {
             match &probe.doubt {
                 Doubt::Refusal(why) if run.finds(probe).await? => return Err(QueryError::NotKept(why.clone())),
                 Doubt::Refusal(_) => {}
+                Doubt::NoFields if !run.finds(probe).await? => {}
+                Doubt::NoFields if run.finds(&Probe::of_any_call()).await? => is_complete = false,
+                Doubt::NoFields => return Err(QueryError::NotKept(NO_FIELDS.into())),
                 Doubt::Cap => is_complete = is_complete && !run.finds(probe).await?,
             }
         }
@@ -148,7 +154,7 @@ impl Run {
     async fn finds(&self, probe: &Probe) -> Result<bool> {
         let pipeline = Arc::new(Pipeline { sets: self.pipeline.sets.clone(), ..probe.pipeline.clone() });
         let run = Self { pipeline, ..self.clone() };
-        let partials = match probe.omissions {
+        let partials = match probe.table {
             Some(table) => run.scan(table).await?,
             None => run.partials().await?,
         };

@@ -76,6 +76,12 @@ pub(crate) fn apply(planner: &Planner, operator: Operator, left: Typed, right: T
         }
         _ if operator.is_comparison() => Typed::new(Expr::binary(operator, times(a, d), times(c, b)), Type::Boolean),
         _ if b == d => ratio(whole(operator, a, c), b),
+        _ if let (&Expr::Constant(b), &Expr::Constant(d)) = (&b, &d)
+            && let Some(common) = common_multiple(b, d) =>
+        {
+            let [a, c] = [(a, b), (c, d)].map(|(above, below)| times(above, Expr::Constant(common / below)));
+            ratio(whole(operator, a, c), Expr::Constant(common))
+        }
         _ => ratio(whole(operator, times(a, repeat(&d)?), times(c, repeat(&b)?)), times(b, d)),
     })
 }
@@ -83,10 +89,18 @@ pub(crate) fn apply(planner: &Planner, operator: Operator, left: Typed, right: T
 /// The numerators of some numbers over one denominator, if each has a constant one.
 pub(crate) fn over_one_constant(numbers: &[[Expr; 2]]) -> Option<(Vec<Expr>, Expr)> {
     let own = |[_, denominator]: &[Expr; 2]| if let Expr::Constant(it @ 1..) = denominator { Some(*it) } else { None };
-    let include = |all: Value, it| if all % own(it)? == 0 { Some(all) } else { all.checked_mul(own(it)?) };
-    let common = numbers.iter().try_fold(1, include)?;
+    let common = numbers.iter().try_fold(1, |all, it| common_multiple(all, own(it)?))?;
     let numerators = numbers.iter().map(|it| Some(times(it[0].clone(), Expr::Constant(common / own(it)?))));
     Some((numerators.collect::<Option<_>>()?, Expr::Constant(common)))
+}
+
+/// The least one, of two positive numbers. Their product would soon overflow in a sum of decimals.
+fn common_multiple(one: Value, other: Value) -> Option<Value> {
+    let (mut divisor, mut rest) = Some((one, other)).filter(|_| one > 0 && other > 0)?;
+    while rest > 0 {
+        (divisor, rest) = (rest, divisor % rest);
+    }
+    (one / divisor).checked_mul(other)
 }
 
 pub(crate) fn not_whole<T>() -> Result<T> {

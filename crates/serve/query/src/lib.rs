@@ -33,6 +33,8 @@ mod execute;
 mod fractions;
 mod literal;
 mod memory;
+mod order;
+mod overflow;
 mod plan;
 mod rule;
 mod syntax;

@@ -13,9 +13,11 @@ use tidewater_records::Numbering;
 use tidewater_scan::{Aggregate, Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Value};
 
 use crate::bind::{Binder, FIRST_AGGREGATE, Typed, position_or_push, refuse_aggregates};
-use crate::doubts::{self, Probe, Select};
+use crate::doubts::{self, Parts, Probe, Select};
 use crate::error::{Result, invalid};
 use crate::literal::{Comparison, subscriber};
+use crate::order::RoundedOrder;
+use crate::overflow;
 use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, quoted_texts, too_deep};
 use crate::tables::{CALL_KINDS, Catalog, LINK_KINDS, Table, Type};
 use crate::walk::{LOOKUP_IDS_MAX, Walk};
@@ -39,6 +41,7 @@ pub struct Plan {
     /// So many of the pipeline's first rows are skipped.
     pub(crate) offset: usize,
     pub(crate) probes: Vec<Probe>,
+    pub(crate) rounded_order: Option<RoundedOrder>,
     columns: Vec<Column>,
     /// Only the whole statement has them.
     texts: Arc<[String]>,
@@ -127,6 +130,7 @@ impl Set {
         let output = &mut plan.pipeline.output;
         if output.limit.is_none() && plan.offset == 0 {
             *output = Output { columns: output.columns[..1].to_vec(), is_distinct: true, ..Output::default() };
+            plan.rounded_order = None;
         }
         Self::Selected(Box::new(plan))
     }
@@ -238,14 +242,9 @@ impl<'a> Planner<'a> {
         let (limit, offset) = self.limit(query.limit_clause.as_ref())?;
         let operands = binder.aggregates.iter().filter_map(Aggregate::operand);
         let written = Vec::from_iter(filter.iter().chain(&keys).chain(operands).chain(&having).chain(&columns));
-        if table.has_results() {
-            written.iter().try_for_each(|expr| doubts::refuse_beyond_caps(self.catalog, expr, &binder.sets, false))?;
-        }
-        let spans = if table == Table::Calls {
-            doubts::spans(&written, &filter, &keys, &binder.aggregates)
-        } else {
-            Vec::new()
-        };
+        written.iter().try_for_each(|it| doubts::refuse_beyond_caps(self.catalog, table, it, &binder.sets, false))?;
+        let parts = Parts { filter: &filter, keys: &keys, aggregates: &binder.aggregates, having: &having };
+        let spans = if table == Table::Calls { parts.spans(&columns, is_distinct) } else { Vec::new() };
         let mut grouping = None;
         if is_grouped(&binder) {
             columns.iter_mut().chain(&mut having).try_for_each(|expr| self.read_from_groups(expr, &keys, table))?;
@@ -253,16 +252,18 @@ impl<'a> Planner<'a> {
         }
         let output = Output { columns, is_distinct, order, limit };
         let mut pipeline = Pipeline { filter, grouping, output, sets: Vec::new() };
-        let shown = if is_subquery { 0 } else { selected.len() };
-        let probes = Select { catalog: self.catalog, table, pipeline: &pipeline, shown, offset, spans }.probes();
+        let mut probes = Select { catalog: self.catalog, table, pipeline: &pipeline, is_subquery, spans }.probes();
+        let rounded_order = RoundedOrder::of(self.catalog, table, &mut pipeline.output);
         doubts::drop_bounds(&mut pipeline);
-        let shows_rounded_times = !table.has_results() && selected.iter().any(|it| matches!(it.expr, Expr::Within(_)));
+        probes.extend(overflow::probes(self.catalog, table, &pipeline));
+        let shows_rounded_times = selected.iter().any(|it| table.is_rounded(&it.expr));
         Ok(Plan {
             source,
             pipeline,
             sets: binder.sets,
             offset,
             probes,
+            rounded_order,
             texts: Arc::default(),
             time_resolution: shows_rounded_times.then(|| self.catalog.time_resolution()),
             doubtful_ids: Vec::new(),

@@ -5,7 +5,7 @@ use tidewater_protocol::results::{ResultColumn, Rule};
 use tidewater_scan::{Batch, Expr};
 
 use crate::bind::{Binder, refuse_aggregates};
-use crate::doubts::{as_kept, refuse_beyond_caps};
+use crate::doubts::{as_kept, has_bounds, may_hold_unseen, refuse_beyond_caps};
 use crate::error::{QueryError, Result};
 use crate::plan::{Planner, Set};
 use crate::syntax::{on_large_stack, parse_condition};
@@ -23,8 +23,11 @@ pub(crate) fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
     // As in a `WHERE`, a row for which the condition is null does not match.
     let mut condition = Expr::Is(Box::new(binder.condition(&parse_condition(text)?)?), 1);
     refuse_aggregates(&condition, "a rule")?;
-    refuse_beyond_caps(catalog, &condition, &binder.sets, true)?;
-    condition.replace(&as_kept);
+    refuse_beyond_caps(catalog, Table::Subscribers, &condition, &binder.sets, true)?;
+    if has_bounds(&condition) {
+        let [kept, unseen] = [condition.replacing(&as_kept), may_hold_unseen(&condition)];
+        condition = Expr::Case(vec![kept, Expr::Constant(1), unseen, Expr::Constant(Rule::OPEN), Expr::Constant(0)]);
+    }
     let sets = binder.sets.into_iter().map(|set| match set {
         Set::Listed(values) => Ok(values),
         Set::Selected(_) => unwatchable("a rule cannot have a subquery"),

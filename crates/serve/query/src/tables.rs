@@ -121,11 +121,39 @@ impl Catalog {
         self.window.map_or(60, Window::step)
     }
 
-    /// A time that has been rounded down to this value. No call is later than stream time.
+    /// A time that has been rounded down to this value.
     pub(crate) fn rounded(&self, time: Expr) -> Expr {
-        let latest = Expr::binary(Operator::Add, time.clone(), Expr::Constant((self.time_resolution() - 1).into()));
-        let now = Expr::Constant(self.stream_time.unwrap_or(Time::MAX).into());
-        Expr::Within(Box::new([time, Expr::binary(Operator::Least, latest, now)]))
+        Expr::Within(Box::new([time.clone(), self.latest(time)]))
+    }
+
+    /// The latest that it may be. No call is later than stream time.
+    pub(crate) fn latest(&self, time: Expr) -> Expr {
+        let latest = Expr::binary(Operator::Add, time, Expr::Constant((self.time_resolution() - 1).into()));
+        Expr::binary(Operator::Least, latest, Expr::Constant(self.stream_time.unwrap_or(Time::MAX).into()))
+    }
+
+    /// Why an answer that depends on such times is refused.
+    pub(crate) fn rounding(&self, table: Table) -> String {
+        let others =
+            if table == Table::Edges { ", and first_time_min and first_time_max those of first_time" } else { "" };
+        format!(
+            "the answer depends on exact times, and those of edges and links are rounded down, by less than {} s. \
+             time_min and time_max are the bounds of time{others}: time_min >= T finds what is surely that late, and \
+             time_max >= T what may be. The table calls has exact times, for the last hour",
+            self.time_resolution()
+        )
+    }
+
+    /// No value of a stored column is greater, unless it stands for null.
+    pub(crate) fn greatest(&self, table: Table, column: usize) -> u64 {
+        let bytes = match (table, ResultColumn::numbered(column)) {
+            (Table::Subscribers | Table::Reached, ResultColumn::Published { program, column }) => {
+                self.programs[program].schema.columns[column].bytes
+            }
+            (Table::Edges | Table::Calls, _) if column > edge_columns::DST => size_of::<u32>(),
+            _ => size_of::<u64>(),
+        };
+        u64::MAX >> (64 - 8 * bytes)
     }
 
     /// What `*` stands for. A program's column has its bare name if that is what the bare name means.
@@ -298,6 +326,11 @@ impl Program {
 impl Table {
     pub(crate) fn has_results(self) -> bool {
         matches!(self, Self::Subscribers | Self::Reached)
+    }
+
+    /// Whether an expression over it is just a rounded time. The bounds of results are those of caps.
+    pub(crate) fn is_rounded(self, expr: &Expr) -> bool {
+        !self.has_results() && matches!(expr, Expr::Within(_))
     }
 }
 

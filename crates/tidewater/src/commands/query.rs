@@ -46,7 +46,7 @@ pub async fn run(Arguments { sql, json, out, stream, min_cutoff, connection }: A
     if !download.is_complete() {
         eprintln!(
             "Warning: the answer may not be complete. A caller keeps only 16 handsets, 8 cells and 1,024 calls, each \
-             call for an hour, and a walk stops at max_degree."
+             call for an hour and only if it came with fields. A duration stops at 65,535 s, and a walk at max_degree."
         );
     }
     match &out {

@@ -23,7 +23,17 @@ pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str)
         let sql =
             format!("SELECT id, {columns}true AS matches, true AS catch_up FROM subscribers WHERE ({condition}\n)");
         let pin = client.pin(Wanted::LATEST).await?;
-        let outcome = in_pages(&pin, &sql, program).await;
+        let outcome = async {
+            let count = pin.query::<(u64,)>(&format!("SELECT count(*) FROM subscribers WHERE ({condition}\n)")).await?;
+            if !count.value.complete {
+                tracing::warn!(
+                    "a cap leaves it open whether some numbers match the rule, and only those that do by what is kept are \
+                     sent. Query for {program}_capped to see them all"
+                );
+            }
+            in_pages(&pin, &sql, program).await
+        };
+        let outcome = outcome.await;
         pin.release().await;
         outcome
     };

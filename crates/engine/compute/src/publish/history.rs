@@ -136,9 +136,9 @@ impl History {
         let through = if searched.is_some() { through.min(after.saturating_add(1)) } else { through };
         let (program, watched, sets, level) = match trigger {
             &Trigger::Threshold(Threshold { program, column, value }) => {
-                (program, &Expr::Column(column), &[][..], value)
+                (program, &Expr::Column(column), &[][..], Some(Value::from(value)))
             }
-            Trigger::Rule(rule) => (rule.program, &rule.condition, &rule.sets[..], 1),
+            Trigger::Rule(rule) => (rule.program, &rule.condition, &rule.sets[..], None),
         };
         let schema = self.layout.schemas.get(program)?;
         let columns = Expr::columns_of([watched]);
@@ -174,12 +174,12 @@ impl History {
                 let [old, new] = batches.each_ref().map(|batch| watched.evaluate(batch, sets));
                 work += items.len().max(Batch::ROWS / 16) * terms;
                 for (item, (&old, &new)) in items.zip(old.iter().zip(&*new)) {
-                    if (old >= Value::from(level)) != (new >= Value::from(level)) {
+                    if level.map_or(old != new, |level| (old >= level) != (new >= level)) {
                         found.crossings.push(Crossing {
                             stamp: changes.stamp,
                             stream_time: changes.stream_time,
                             id: id_of(item),
-                            before: old as u64,
+                            before: if level.is_some() { old as u64 } else { u64::from(new != 1) },
                             after: schema.unpack(&item[row_starts[1]..]),
                             has_converged: changes.stamp.has_converged(program),
                         });

@@ -29,7 +29,7 @@ fn with_counters() -> Catalog {
 #[test]
 fn a_rounded_time_is_shown_but_decides_nothing_that_its_bounds_leave_open() {
     for (sql, is_refused) in [
-        ("SELECT * FROM edges ORDER BY time", false),
+        ("SELECT * FROM edges", false),
         ("SELECT min(first_time), max(time), count(time) FROM edges", false),
         ("SELECT src FROM edges WHERE time >= 950 AND time <= stream_time()", false),
         ("SELECT src FROM edges WHERE time > 959", false),
@@ -47,8 +47,7 @@ fn a_rounded_time_is_shown_but_decides_nothing_that_its_bounds_leave_open() {
         ("SELECT sum(CASE WHEN time > 955 THEN 1 END) FROM edges", true),
         ("SELECT count(DISTINCT time) FROM edges", true),
         ("SELECT DISTINCT time FROM edges", true),
-        ("SELECT src FROM edges ORDER BY time", true),
-        ("SELECT * FROM edges ORDER BY time DESC LIMIT 1", true),
+        ("SELECT src FROM edges ORDER BY stream_time() - time", true),
         ("SELECT count(*) FROM edges HAVING max(time) > 955", false),
         ("SELECT src FROM edges GROUP BY src HAVING max(time) > 955", true),
         ("SELECT max(time) - min(time) FROM edges", true),
@@ -60,6 +59,51 @@ fn a_rounded_time_is_shown_but_decides_nothing_that_its_bounds_leave_open() {
     }
     let bounds = plan("SELECT time_min, first_time_max FROM edges", &catalog()).unwrap();
     assert_eq!(run(&bounds, &[950, 995]), [950, 959, 995, 1000]);
+}
+
+/// Each time may be up to 9 s later, but none after 1000.
+#[test]
+fn rows_are_sorted_by_a_rounded_time_only_if_that_is_their_true_order() {
+    for (rest, times, expected) in [
+        ("time", &[950, 960, 995][..], Some(&[950, 960, 995][..])),
+        ("time", &[950, 959, 995], None),
+        ("time DESC, dst", &[950, 950], None),
+        ("time DESC, dst", &[1000, 1000], Some(&[1000, 1000])),
+        ("dst, time", &[950, 951], Some(&[950, 951])),
+        ("time DESC LIMIT 1", &[950, 959, 995], Some(&[995])),
+        ("time DESC LIMIT 2", &[950, 959, 995], None),
+        ("time LIMIT 1", &[950, 959, 995], None),
+        ("time OFFSET 1", &[950, 959, 995], None),
+        ("time OFFSET 2", &[950, 959, 995], Some(&[950, 959, 995])),
+    ] {
+        let plan = plan(&format!("SELECT time FROM edges ORDER BY {rest}"), &catalog()).unwrap();
+        let (output, mut cells) = (&plan.pipeline.output, run(&plan, times));
+        let outcome = plan.rounded_order.as_ref().unwrap().check(output, plan.offset, &mut cells);
+        let found = outcome.ok().map(|()| Vec::from_iter(cells.into_iter().step_by(output.columns.len())));
+        assert_eq!((found.as_deref(), raised(&plan, times)), (expected, Vec::new()), "{rest} of {times:?}");
+    }
+}
+
+#[test]
+fn arithmetic_is_exact_or_refused_and_only_what_could_overflow_is_searched() {
+    let weights = ["0.528949", "0.400679", "0.53728", "0.129559", "0.2167", "0.497157", "0.956183", "0.186717"];
+    let weighted = format!("sum(0.5 + {} * weight) = 3.953224", weights.join(" * weight + "));
+    let (greatest, large) = (Value::from(u64::MAX), Value::from(1_u64 << 63));
+    for (selected, values, probes, expected) in [
+        (&*weighted, &[1][..], 0, Some(1)),
+        ("avg(weight) / avg(weight * 2) = 0.5", &[3], 0, Some(1)),
+        ("src * dst / src", &[large], 1, Some(large)),
+        ("src * dst / src", &[greatest], 1, None),
+        ("CASE WHEN -src * dst + 1 < 0 THEN 1 END", &[greatest], 1, None),
+        ("sum(src * dst) / 4", &[large], 2, Some(large * large / 4)),
+        ("sum(src * dst) / 4", &[large, large], 2, None),
+        ("avg(src * 0.5) * avg(dst * 0.5) > 1", &[greatest], 1, None),
+        ("99999999999999999999 * 99999999999999999999 / 7 + weight", &[1], 1, None),
+    ] {
+        let plan = plan(&format!("SELECT {selected} FROM edges"), &catalog()).unwrap();
+        let found = raised(&plan, values).is_empty().then(|| run(&plan, values)[0]);
+        assert_eq!((plan.probes.len(), found), (probes, expected), "{selected} of {values:?}");
+    }
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub struct Threshold {
     pub value: u64,
 }
 
-/// A condition on one program's results. It is watched as a threshold of 1 on its outcome, which is 0 or 1.
+/// A condition on one program's results. Each change of its outcome, which is 0, 1 or [`Rule::OPEN`], is a crossing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
     /// The program's number.
@@ -37,6 +37,9 @@ pub struct Rule {
 }
 
 impl Rule {
+    /// The outcome for a row that does not match by what is kept, but may by what a cap has left out.
+    pub const OPEN: Value = 2;
+
     /// The positions of the columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         Expr::columns_of([&self.condition])
@@ -67,7 +70,7 @@ pub struct Crossing {
     pub stream_time: Time,
     /// The vertex.
     pub id: VertexId,
-    /// The watched column's value, or the rule's outcome, in the superstep before.
+    /// The watched column's value in the superstep before. For a rule it is 0 if the vertex now matches, and otherwise 1.
     pub before: u64,
     /// Its row in this one.
     pub after: Row,

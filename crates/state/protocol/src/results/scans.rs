@@ -43,6 +43,9 @@ pub enum ScannedTable {
     OmittedCalls,
     /// The same for `Links`, as one row for each kind that is at its cap: the user, and being a handset.
     OmittedLinks,
+    /// Calls that came without fields, as one row for each caller that has any: the caller, 1, and the time of the latest,
+    /// rounded down.
+    PlainCalls,
 }
 
 impl ScannedTable {

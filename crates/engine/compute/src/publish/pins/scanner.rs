@@ -1,7 +1,9 @@
 //! One worker's part of a query: it reads a pinned superstep's rows into batches, and feeds them to a pipeline.
 
+use std::collections::BTreeMap;
+
 use tidewater_graph::{Graph, Slot};
-use tidewater_model::{Activity, CallKind, RecentCall, Time};
+use tidewater_model::{Activity, CallKind, RecentCall, Time, Window};
 use tidewater_programs::ABSENT;
 use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
 use tidewater_scan::{Batch, Execution, Expr, OverBudget, Value};
@@ -210,6 +212,10 @@ impl Scanner {
                 let capped = kinds.into_iter().filter(|(_, has_all)| !has_all).skip(wanted.start).take(wanted.len());
                 rows.extend(capped.map(|(kind, _)| [id, kind, 0, 0, 0, 0]));
             }
+            ScannedTable::PlainCalls => {
+                let latest = latest_plain_call(pinned, slot).into_iter().skip(wanted.start).take(wanted.len());
+                rows.extend(latest.map(|latest| [id, 1, latest.into(), 0, 0, 0]));
+            }
             ScannedTable::EdgesByCallee => {
                 let callers = graph.neighbours(slot).filter(|(_, weights)| weights.received > 0);
                 let callers = callers.skip(wanted.start).take(wanted.len());
@@ -252,6 +258,25 @@ fn omitted_calls(activity: Activity<'_>, now: Time) -> impl Iterator<Item = (boo
     let capped = latest.filter(|_| !activity.has_all_recent()).map(|latest| (true, latest));
     let aged = latest.zip(now.checked_sub(RecentCall::SECONDS)).map(|(latest, limit)| (false, latest.min(limit)));
     capped.into_iter().chain(aged)
+}
+
+/// The time of a caller's latest call without fields, rounded down: its edges then count more than its bucket does.
+fn latest_plain_call(pinned: &Pinned, slot: Slot) -> Option<Time> {
+    let (graph, now) = (&pinned.graph, pinned.published.summary.stream_time.time);
+    let records = || graph.activity(slot).buckets().map(|(start, bucket)| (start, bucket.records()));
+    let made: u64 = graph.neighbours(slot).map(|(_, weights)| u64::from(weights.made)).sum();
+    if made <= records().map(|(_, count)| count).sum() {
+        return None;
+    }
+    let window = pinned.published.table.layout().epoch.settings.window.map(Window::new);
+    let mut plain = BTreeMap::<Time, u64>::new();
+    for calls in graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now)) {
+        *plain.entry(calls.time).or_default() += u64::from(calls.weight);
+    }
+    for (start, count) in records() {
+        plain.entry(start).and_modify(|calls| *calls = calls.saturating_sub(count));
+    }
+    plain.into_iter().rfind(|&(_, calls)| calls > 0).map(|(time, _)| time)
 }
 
 #[cfg(test)]
