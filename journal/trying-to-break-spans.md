@@ -26,6 +26,7 @@ Each has a test that failed before.
 | A bulk import of six million rows beside two writers | No write was refused, and the slowest took 81 ms, against 77 ms before spans. The gateway that only followed peaked at 50 MiB, against 38 |
 | Upgrades from all three releases, with a file, a stream, and a waiting call where the release had those | Files hold their spans, and old ids are repeats at both gateways |
 | A simulated base and its stream, and files without times | The stream begins after the base's span. A file without times was already refused |
+| A release's snapshot and case: backed up, given checksums, backed up over that, damaged, backed up again, and restored | The copy with a sound checksum won each time |
 
 The recorder's first verdict was that many promises were broken. It read columns by their place, and exports of `activity` and `recent` now have a column `complete` when a cap is met. No candidate graph then fitted, and it blamed the nearest.
 With that column dropped, one finding remained: a mark that was sent 53 ms into a second was dated the second before, by a gateway that had just been made to stutter. A gateway's reading of the workers' clocks lags by the time that their answers took, which would explain it. That was left as it is.
