@@ -15,3 +15,32 @@ Each build ends in a few large crates, which leave most cores idle, and the faul
 `xtask/src/schedule.rs` now starts the lints, the release build and the tests' build together, and runs the console's and Python's tests in the fault tests' lane. No build runs beside a test with time limits, and no more than two such stages run at once.
 
 Not tried: a cheaper release profile, since the acceptance checks should see the binary that users get; and a third timed lane, since contention could fail tests.
+
+## Booking cores by measurement
+
+That schedule took 28 minutes, and two of four runs failed. Its two timed lanes each sized themselves to the whole machine, and every simulator test started a thread for every core.
+
+I ran each test in a process of its own, on eight cores, under a parent that collected the CPU time of all its descendants.
+
+| Work | Core-minutes | Cores that one test keeps busy |
+|---|--:|---|
+| The tests' build | 61 | |
+| Fault tests | 149 | 1.9, and about 3 for storms and zones |
+| `api` and `operations` | 50 | 1.0 on average, and about 2 with Kafka |
+| `storage` | 12 | About 3 with Kafka |
+| The simulator | Over 100 | All that it is given |
+
+With the release build and the lints that is about 500 core-minutes, so no schedule can take under 16 minutes on 32 cores. The suite is bound by CPU, where I had assumed that it mostly waited.
+
+| Tried | Result |
+|---|---|
+| All builds, then the timed tests on 21 cores, beside the clients, acceptance and the simulator in turn on 11 | 23.7 minutes. The 11 stood nearly idle for seven, while the clients and acceptance waited on their clocks. One test's timeout cost two of those |
+| jemalloc in the simulator | 8% less CPU in `storm`, and 2% in `calm`, in one run each. Not kept |
+| Cheaper flags for Kafka's JVMs | They already run without the optimising compiler, and their time is in handling requests |
+| **The timed tests start as soon as they are built, on 19 cores. The rest share 13, where the simulator has the lowest priority** | Chosen |
+
+Nextest books each test's cores from `.config/nextest.toml`, and starts the longest kinds first. The S3 server is built beside the tests, since on a fresh machine its build used to run among the timed ones.
+
+**A trap.** In the first run, five frozen nodes of four clusters died in the same 4 ms. That was the second in which the shell that had started the suite in the background ended. Its process group was then orphaned, and the kernel sends SIGHUP to such a group if it has stopped members. Start a background run with `setsid`.
+
+**The move into folders broke one thing that compiled.** The engine tells its own panics from a program's by their source paths. Two tests caught it, and a third now checks those folders.

@@ -53,6 +53,24 @@ A gateway begins at the log's start, so a young cluster needs no leader. If it i
 The gateway reads a record while the witnesses read and sync it, so with cores to spare an answer comes no later. I had guessed that the CPU would not show. It does: about 65 µs a record in each gateway, of which 39 are in the thread that reads the log. On full cores that is taken from the worker.
 Each gateway also reads every other's writes and the copies of imports, and holds as much of the sources as the leader. That was not measured with many gateways, or on Kafka. Admission at the leader of a consensus log would keep the exact answers, and make the follower needless.
 
+At the main job's rate the cost does not show. This compares `5268c5a4` with `48f49903`, which has the follower and all else that was mended with it. They ran in turn on a 32-core machine, and each run was verified by its checksum and a sample:
+
+```sh
+tidewater bench --log kafka --fields --window 7d --programs suspicion --subscribers 1000000 --workers 20 --writers 8 \
+    --reads 20000 --rate 200000 --duration 15 --settle 3 --bulk --verify sampled --samples 4 --seed 4711
+```
+
+| | `5268c5a4` | `48f49903` |
+|---|---|---|
+| Freshness p50, ms | 535, 226, 182 | 124, 298, 132 |
+| Freshness p99, ms | 902, 578, 471 | 383, 724, 312 |
+| Acknowledgement p99, ms | 236, 168, 150 | 116, 196, 125 |
+| Gateways' CPU, s | 57, 55, 54 | 52, 59, 56 |
+| Workers' CPU, s | 137, 152, 157 | 156, 150, 165 |
+| Time that the host withheld the cores, s | 142, 53, 30 | 64, 83, 6 |
+
+The delays mostly follow the last row, so they show neither a gain nor a loss. Two gateways say nothing of twenty.
+
 A gateway that starts while the log is trimmed and no worker answers takes no write until one does. It used to take one batch on trust.
 
 ## Clients

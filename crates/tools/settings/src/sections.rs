@@ -48,6 +48,10 @@ pub struct Cluster {
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
+#[allow(
+    rustdoc::broken_intra_doc_links,
+    reason = "these comments are the help, in which brackets mark what is optional"
+)]
 pub struct Engine {
     /// What to compute: suspicion, fraud, degrees, activity, recent[:prefixes=A+B], cdlp[:ROUNDS], pagerank[:ROUNDS],
     /// wcc, bfs:source=ID, sssp:source=ID, lcc, kcore [default: what was served, or suspicion]
