@@ -68,6 +68,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
 | [feeds-judged-like-files](feeds-judged-like-files.md) | How a feed finds a misspelt field or a wrong unit before it applies a call, and several calls in one record |
 | [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows |
+| [feeds-on-trial](feeds-on-trial.md) | Old letters, short calls in milliseconds, advice about dates, and why a feed waits for an unfinished import |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |

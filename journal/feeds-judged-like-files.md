@@ -46,4 +46,4 @@ How a record divides into rows depends only on its bytes, so two mappings agree 
 
 ## What is left
 
-A field that a producer renames is not noticed once any record has had it, as in a file. A topic that begins with one call a minute, in milliseconds, has its first calls of under 66 s applied as seconds.
+A field that a producer renames is not noticed once any record has had it, as in a file. A topic that begins with one call a minute, in milliseconds, has its first calls of under 66 s applied as seconds. [A later trial](feeds-on-trial.md) has lowered that to 10 s.

@@ -248,7 +248,12 @@ def test_durations_that_look_like_milliseconds_are_refused(start: Callable[..., 
     def write(durations: object) -> None:
         client.write_calls(pd.DataFrame({"src": 1, "dst": 9, "duration": durations}), fields=["duration"])
 
-    for durations in ([74_000, 12_000, 0], [70_001, 80_002, 90_003, 4_500, None], ["74000", "", "12000"]):
+    for durations in (
+        [74_000, 12_000, 0],
+        [70_001, 80_002, 90_003, 4_500, None],
+        ["74000", "", "12000"],
+        [30_409] * 10,
+    ):
         with pytest.raises(ValueError, match="can hardly be seconds"):
             write(durations)
     write([74, 90_000, 3])

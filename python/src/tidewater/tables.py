@@ -16,6 +16,8 @@ _IDS = {"id", "community", "label", "src", "dst", "contacts", "lowest_open", "hi
 _FIELDS = ("duration", "kind", "answered", "imei", "cell")
 # The longest duration that a cluster keeps, which is over 18 hours.
 _SECONDS_MAX = 65_535
+# Nearly three hours. Most calls last for more milliseconds than this.
+_HOURS_LONG = 10_000
 _NO_ZONE = (
     "the column `time` has times without a zone, which could be hours off; say which it is, as with "
     '`frame["time"].dt.tz_localize("Europe/London")` or `pyarrow.compute.assume_timezone(column, "UTC")`'
@@ -110,10 +112,12 @@ def _ensure_seconds(durations: pa.ChunkedArray) -> None:
     too_long = int((seconds > _SECONDS_MAX).sum())
     are_many_too_long = too_long >= 3 and too_long > len(seconds) // 10
     are_scaled = too_long > 0 and len(seconds) > 1 and bool((seconds % 1000 == 0).all())
-    if are_many_too_long or are_scaled:
+    hours_long = int((seconds >= _HOURS_LONG).sum())
+    are_most_hours_long = hours_long >= 10 and hours_long > len(seconds) // 2
+    if are_many_too_long or are_scaled or are_most_hours_long:
         raise ValueError(
-            "the column `duration` can hardly be seconds, with so many of over 18 hours; convert it, give it as time "
-            f"deltas, or clip it to {_SECONDS_MAX} if it is right"
+            "the column `duration` can hardly be seconds, with so many of several hours; convert it, or give it as "
+            "time deltas if it is right"
         )
 
 

@@ -126,6 +126,9 @@ pub struct FileSpan {
     pub first: u32,
     /// The last second.
     pub last: u32,
+    /// While its import has rows left to send, the id below which all its rows are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished_below: Option<u64>,
 }
 
 /// How far the rows of imports are safe from a fault of the store. Both numbers are 0 if the log has a copy of them.

@@ -216,7 +216,7 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
 
 async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> Result<()> {
     let kafka = Kafka { nominal_group: ends.group.clone().unwrap_or("tidewater-feed".into()), ..ends.kafka() };
-    let Recovered { calls, doubtful, unreadable, ambiguous, undated, needless, old, imported, foreign } =
+    let Recovered { calls, doubtful, unreadable, ambiguous, undated, needless, old, imported, foreign, advice } =
         tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, imported).await?;
     let applied = calls.saturating_sub(old + imported);
     println!("{applied} letters are calls, and the cluster has each of them once.");
@@ -235,6 +235,9 @@ async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> 
         doubtful == 0,
         "{doubtful} more are calls that a feed may have given up. The cluster lacks any that it had not applied by then"
     );
+    if let Some(advice) = advice {
+        anyhow::bail!("some letters are outside the window, and the latest is {advice}. Run this again after that");
+    }
     ensure!(ambiguous == 0, "{ambiguous} letters have a number that fits two readings. Give --if-ambiguous");
     ensure!(undated == 0, "{undated} letters seem to have a time that is not read. Give --time or --kafka-time");
     ensure!(unreadable == 0, "{unreadable} letters are not calls by this mapping. Another may still read them");

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_client::Client;
 use tidewater_model::Imported;
 
+use crate::dates::warn_of_late_letters;
 use crate::dead_letters::Findings;
 use crate::follower::Follower;
 use crate::inserts::CallWriter;
@@ -128,12 +129,7 @@ impl CallFeed {
         };
         let mut recovery = self.recovery(client, scrutiny).await?;
         let letters = async {
-            let Recovered { calls, doubtful, unreadable, .. } = try_letters(&mut recovery, findings).await?;
-            tracing::info!(
-                "{} holds {calls} calls that are applied, {doubtful} that may have been given up, and {unreadable} \
-                 other records",
-                self.dead_letters
-            );
+            self.report(try_letters(&mut recovery, findings).await?);
             loop {
                 let Recovered { ambiguous, undated, .. } = recovery.try_more().await?;
                 findings.note(ambiguous > 0, undated > 0);
@@ -143,6 +139,21 @@ impl CallFeed {
             outcome = calls => outcome,
             outcome = letters => outcome,
         }
+    }
+
+    fn report(&self, Recovered { calls, doubtful, unreadable, old, imported, advice, .. }: Recovered) {
+        let (topic, applied) = (&self.dead_letters, calls.saturating_sub(old + imported));
+        if old > 0 {
+            tracing::warn!("{old} calls in {topic} are older than the cluster's window, and count for nothing");
+        }
+        if imported > 0 {
+            tracing::info!("{imported} calls in {topic} have been left out, since imported files supply their times");
+        }
+        advice.iter().for_each(|advice| warn_of_late_letters(advice));
+        tracing::info!(
+            "{topic} holds {applied} calls that are applied, {doubtful} that may have been given up, and {unreadable} \
+             other records"
+        );
     }
 
     async fn recovery<'a>(&'a self, client: &'a Client, scrutiny: &'a Scrutiny<'a>) -> Result<Recovery<'a>, Error> {

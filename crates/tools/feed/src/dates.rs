@@ -7,6 +7,7 @@ use tidewater_model::{Bounds, Edge, OutOfBounds, Time};
 use tidewater_records::PLAUSIBLE_TIME_MIN;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::figures::unix_time;
 use crate::inserts::Entry;
 use crate::kafka::RETRY_PAUSE;
 use crate::mapping::Flaw;
@@ -16,6 +17,8 @@ use crate::{CallFeed, Error, Reminder, persist};
 /// The cluster takes a call that has aged since it was judged, so stale bounds lose nothing, and calls hardly wait for new.
 const RENEW_EVERY: Duration = Duration::from_secs(5);
 const RENEWAL_LIMIT: Duration = Duration::from_millis(200);
+/// A window with fewer calls than this shows nothing about where the last one should end.
+const TELLING_CALLS_MIN: usize = 100;
 
 pub(crate) struct Dates<'a> {
     client: &'a Client,
@@ -41,26 +44,28 @@ impl<'a> Dates<'a> {
         {
             let counts = |call: Edge| call.src != call.dst && bounds.judge(call).is_ok();
             self.has_met_window = calls(entries).any(counts);
-            let old = Vec::from_iter(calls(entries).filter(|&it| is_old(bounds, it) && it.time >= PLAUSIBLE_TIME_MIN));
-            let Some(mut latest) = old.iter().map(|call| call.time).max().filter(|_| !self.has_met_window) else {
+            let mut old = Vec::from_iter(history(bounds, calls(entries)));
+            let held = old.len();
+            if self.has_met_window || held == 0 {
                 break;
-            };
+            }
             let sampler = Sampler::new(&feed.kafka, &feed.topic, &feed.mapping).await?;
             for partition in sampler.partitions() {
-                let note = |record: Sampled| {
-                    for call in record.contents.calls {
-                        self.has_met_window |= counts(call.edge);
-                        latest = if is_old(bounds, call.edge) { latest.max(call.edge.time) } else { latest };
-                    }
-                };
+                let mut latest = Vec::new();
+                let note = |record: Sampled| latest.extend(record.contents.calls.iter().map(|call| call.edge));
                 sampler.glance(partition, None, note).await?;
-                if self.has_met_window {
+                // A topic may run on past a window that ends at a date. A few such calls may only be misdated.
+                let beyond = latest.iter().filter(|&&call| is_after(bounds, call)).count();
+                if latest.iter().copied().any(counts) || beyond > latest.len() / 2 {
+                    self.has_met_window = true;
                     return Ok(());
                 }
+                old.extend(history(bounds, latest.into_iter()));
             }
-            if reminder.is_due() {
-                let (topic, why) = (&feed.topic, bounds.explain(OutOfBounds::Old, latest));
-                tracing::warn!("holding {} old calls, since even the latest in {topic} is {why}", old.len());
+            if reminder.is_due()
+                && let Some(why) = advice(bounds, OutOfBounds::Old, old)
+            {
+                tracing::warn!("holding {held} old calls, since even the latest in {} is {why}", feed.topic);
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -88,9 +93,23 @@ impl<'a> Dates<'a> {
         Ok(count)
     }
 
-    /// What to say of a call that the cluster has refused for being dated so late, if an operator can let it in.
-    pub fn advice(&self, time: Time) -> Option<String> {
-        self.bounds.filter(|it| !it.is_now && time > it.time_max()).map(|it| it.explain(OutOfBounds::After, time))
+    /// Makes flaws of the old calls if the window can still be moved to them, so that their ids stay open. Returns what
+    /// to say of them.
+    pub async fn keep_old(&mut self, entries: &mut [Entry]) -> Result<Option<String>, Error> {
+        let Some(bounds) = self.bounds_for(entries).await?.filter(|it| !it.has_calls) else { return Ok(None) };
+        if calls(entries).any(|call| call.src != call.dst && bounds.judge(call).is_ok()) {
+            return Ok(None);
+        }
+        let why = advice(bounds, OutOfBounds::Old, history(bounds, calls(entries)).collect());
+        entries.iter_mut().for_each(|it| it.refuse(Flaw::Unreadable("within the window"), |call| is_old(bounds, call)));
+        Ok(why)
+    }
+
+    /// What to say of those of these calls that are dated after the window's end, if an operator can let them in.
+    pub fn advice_on_late(&self, entries: &[Entry]) -> Option<String> {
+        let bounds = self.bounds?;
+        let times = calls(entries).filter(|&call| is_after(bounds, call)).map(|call| call.time);
+        advice(bounds, OutOfBounds::After, times.filter(|&time| u64::from(time) <= unix_time()).collect())
     }
 
     /// They are fresh if any of these calls is old by them.
@@ -112,6 +131,27 @@ impl<'a> Dates<'a> {
     }
 }
 
+/// How to let in the calls at these times, in words that follow "the latest is". A window cannot move back, so the date
+/// that is advised does not rest on a few strays: its window has at least half as many of the calls as any other.
+pub fn advice(bounds: Bounds, why: OutOfBounds, mut times: Vec<Time>) -> Option<String> {
+    times.sort_unstable();
+    let calls_up_to = |end: Time| {
+        let start = end.saturating_sub(bounds.window.length());
+        times.partition_point(|&time| time <= end) - times.partition_point(|&time| time < start)
+    };
+    let most = times.iter().map(|&end| calls_up_to(end)).max()?;
+    let end = times.iter().rposition(|&end| most < TELLING_CALLS_MIN || 2 * calls_up_to(end) >= most)?;
+    let strays = times.len() - 1 - end;
+    let exception = if strays > 0 { format!("(but for {strays} whose dates may be wrong) ") } else { String::new() };
+    Some(exception + &bounds.explain(why, times[end]))
+}
+
+pub(crate) fn warn_of_late_letters(advice: &str) {
+    tracing::warn!(
+        "of the calls that are set aside, the latest is {advice}. Restart the feed after that, to try them again"
+    );
+}
+
 /// A self-call, which has no effect but to use up its id.
 pub(crate) fn without_effect(time: Time) -> Edge {
     Edge { src: 0, dst: 0, weight: 1, time }
@@ -119,6 +159,16 @@ pub(crate) fn without_effect(time: Time) -> Edge {
 
 fn is_old(bounds: Bounds, call: Edge) -> bool {
     bounds.judge(call) == Err(OutOfBounds::Old)
+}
+
+/// Only a window that ends at a date can be moved on to a call.
+fn is_after(bounds: Bounds, call: Edge) -> bool {
+    !bounds.is_now && bounds.judge(call) == Err(OutOfBounds::After)
+}
+
+/// The times of the old calls that a window could be moved to.
+fn history(bounds: Bounds, calls: impl Iterator<Item = Edge>) -> impl Iterator<Item = Time> {
+    calls.filter(move |&call| is_old(bounds, call) && call.time >= PLAUSIBLE_TIME_MIN).map(|call| call.time)
 }
 
 fn calls(entries: &[Entry]) -> impl Iterator<Item = Edge> {

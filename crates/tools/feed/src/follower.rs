@@ -20,7 +20,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
 use crate::beginning::begin;
-use crate::dates::Dates;
+use crate::dates::{Dates, warn_of_late_letters};
 use crate::dead_letters::{DeadLetters, Findings};
 use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
@@ -65,6 +65,7 @@ pub(crate) struct Follower<'a> {
     writer: CallWriter<'a>,
     /// How many old and imported calls the feed has said that it left out.
     reported: Cell<[u64; 2]>,
+    left_out: RefCell<Reminder>,
     late_dates: RefCell<Reminder>,
     /// How far each partition's ids were used when the feed last resumed, and found them to be its own.
     judged_below: RefCell<BTreeMap<i32, u64>>,
@@ -115,6 +116,7 @@ impl<'a> Follower<'a> {
             dates: Mutex::new(Dates::new(client)),
             writer: CallWriter { client, imported: feed.imported },
             reported: Cell::default(),
+            left_out: RefCell::default(),
             late_dates: RefCell::default(),
             judged_below: RefCell::default(),
             claimed,
@@ -416,6 +418,7 @@ impl<'a> Follower<'a> {
     ) -> Result<(), Error> {
         let mut dates = self.dates.lock().await;
         let old = dates.leave_out_old(entries).await?;
+        let advice = dates.advice_on_late(entries);
         let mut have_letters = vec![false; entries.len()];
         loop {
             let flawed = served.iter().zip(&*entries).zip(&mut have_letters).filter_map(|((it, entry), has_letter)| {
@@ -427,11 +430,15 @@ impl<'a> Follower<'a> {
                 Outcome::Written { imported } => {
                     self.figures.old_calls.inc_by(old);
                     self.figures.imported_calls.inc_by(imported);
+                    // The feed may be killed before its next round.
+                    if old + imported > 0 && self.left_out.borrow_mut().is_due() {
+                        self.report_left_out();
+                    }
                     return Ok(());
                 }
-                Outcome::TooLate(time) => {
-                    if let Some(advice) = dates.advice(time).filter(|_| self.late_dates.borrow_mut().is_due()) {
-                        tracing::warn!("a call is {advice}. Restart the feed after that, to try its letters again");
+                Outcome::TooLate => {
+                    if let Some(advice) = advice.as_ref().filter(|_| self.late_dates.borrow_mut().is_due()) {
+                        warn_of_late_letters(advice);
                     }
                 }
             }
@@ -617,6 +624,12 @@ impl<'a> Follower<'a> {
             self.feed.topic,
             self.succession().remedy().await?
         )))
+    }
+}
+
+impl Drop for Follower<'_> {
+    fn drop(&mut self) {
+        self.report_left_out();
     }
 }
 

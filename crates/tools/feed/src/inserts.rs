@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use tidewater_client::{Client, WriteOptions};
+use tidewater_client::{Client, WriteOptions, Written};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Fields, Imported, Source, SourceChange, Time, Update};
 
 use crate::dates::without_effect;
+use crate::kafka::RETRY_PAUSE;
 use crate::ledger::{row_ids, rows_of};
 use crate::mapping::{Contents, Flaw};
-use crate::{Error, persist};
+use crate::{Error, Reminder, persist};
 
 /// What a record holds, and its id.
 pub(crate) struct Entry {
@@ -40,8 +41,8 @@ impl Entry {
 pub(crate) enum Outcome {
     /// All is logged. So many calls were left out, since an imported file supplies their times.
     Written { imported: u64 },
-    /// The cluster takes no call from this time on. Those are now flaws, and the rest must be written again.
-    TooLate(Time),
+    /// The cluster takes no call from some time on. Those are now flaws, and the rest must be written again.
+    TooLate,
 }
 
 #[derive(Clone, Copy)]
@@ -54,22 +55,60 @@ pub(crate) struct CallWriter<'a> {
 impl CallWriter<'_> {
     /// The entries must be [one batch's](batch_ranges). The marks are logged in one record with their own ids.
     pub async fn try_write(self, entries: &mut [Entry], marks: &[SourceChange]) -> Result<Outcome, Error> {
-        // Old calls have been left out, and one that has aged since is no reason to refuse the rest.
-        let options = WriteOptions { imported: self.imported, take_old_calls: true, ..WriteOptions::default() };
         let mut imported = 0;
         for batch in batches(entries, marks) {
-            match persist(|| self.client.write_with(&batch, options)).await {
+            match self.send(&batch).await {
                 Ok(acknowledgement) => imported += acknowledgement.imported,
                 Err(error) if error.meets_a_file() => return Err(stop_at_file(&error)),
                 Err(error) => {
                     let time = refused_time(&error, &batch).ok_or(error)?;
                     let is_too_late = |call: Edge| call.time >= time && call.src != call.dst;
                     entries.iter_mut().for_each(|entry| entry.refuse(Flaw::Early, is_too_late));
-                    return Ok(Outcome::TooLate(time));
+                    return Ok(Outcome::TooLate);
                 }
             }
         }
         Ok(Outcome::Written { imported })
+    }
+
+    /// No call is left out for a file until the cluster has that file's rows, since its import may never be finished.
+    async fn send(self, batch: &Batch) -> Result<Written, tidewater_client::Error> {
+        let send_as = async |imported| {
+            // Old calls have been left out, and one that has aged since is no reason to refuse the rest.
+            let options = WriteOptions { imported, take_old_calls: true, ..WriteOptions::default() };
+            persist(|| self.client.write_with(batch, options)).await
+        };
+        if self.imported != Imported::Skip {
+            return send_as(self.imported).await;
+        }
+        match send_as(Imported::Refuse).await {
+            Err(error) if error.meets_a_file() => self.await_imports(batch).await?,
+            outcome => return outcome,
+        }
+        send_as(Imported::Skip).await
+    }
+
+    /// Returns once no unfinished import holds the time of any of these calls.
+    async fn await_imports(self, batch: &Batch) -> Result<(), tidewater_client::Error> {
+        let mut reminder = Reminder::default();
+        loop {
+            let files = persist(|| self.client.import_spans(0)).await?.files;
+            let awaited = files.iter().find_map(|file| {
+                let (below, mut times) = (file.unfinished_below?, batch.updates.iter().map(|it| it.change.call_time()));
+                times.any(|time| time.is_some_and(|it| (file.first..=file.last).contains(&it))).then_some((file, below))
+            });
+            let Some((file, below)) = awaited else { return Ok(()) };
+            if reminder.is_due() {
+                tracing::warn!(
+                    "waiting for the import of {}, which holds the times of the next calls. If it has stopped, run it \
+                     again. If the file is gone, `tidewater sources close {} --below {below}` goes on WITHOUT the calls \
+                     that it has not sent. If it has sent none, start the feed with --anyway instead",
+                    file.name,
+                    file.source
+                );
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// For records that have their letters already. Returns how many calls were left out for a file's.

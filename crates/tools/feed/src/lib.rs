@@ -35,6 +35,7 @@ use std::time::{Duration, Instant};
 
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;
+pub use dates::advice;
 pub use figures::Figures;
 pub use kafka::Kafka;
 pub use mapping::Mapping;

@@ -27,7 +27,7 @@ use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Kafka, Mapping};
 
 /// What became of the letters that were tried.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
     /// These were calls. The cluster has each once, whether or not it had it before.
     pub calls: u64,
@@ -47,6 +47,8 @@ pub struct Recovered {
     pub imported: u64,
     /// These were not set aside by a feed, or are of another topic than the cluster knows by that name.
     pub foreign: u64,
+    /// How the window can be moved to calls among the `unreadable` ones, in words that follow "the latest is".
+    pub advice: Option<String>,
 }
 
 impl Recovered {
@@ -164,6 +166,8 @@ pub(crate) struct Recovery<'a> {
     /// The partitions whose end has not yet been reached.
     unfinished: BTreeSet<i32>,
     recovered: Recovered,
+    /// It holds only for as long as no call has been applied.
+    advice_on_old: Option<String>,
 }
 
 impl<'a> Recovery<'a> {
@@ -192,6 +196,7 @@ impl<'a> Recovery<'a> {
             partitions: BTreeMap::new(),
             unfinished,
             recovered: Recovered::default(),
+            advice_on_old: None,
         };
         recovery.go_to_places()?;
         Ok(recovery)
@@ -210,7 +215,9 @@ impl<'a> Recovery<'a> {
         while !self.unfinished.is_empty() {
             self.try_more().await?;
         }
-        Ok(self.recovered)
+        let Recovered { calls, doubtful, ref advice, .. } = self.recovered;
+        let advice = self.advice_on_old.take().filter(|_| calls + doubtful == 0).or(advice.clone());
+        Ok(Recovered { advice, ..self.recovered })
     }
 
     /// Waits for some letters, or for a partition's end, and tries them. Returns the counts so far.
@@ -237,7 +244,12 @@ impl<'a> Recovery<'a> {
         if !entries.is_empty() {
             self.scrutiny.admit(entries.iter().map(|it| &it.contents), &BTreeMap::new()).await?;
         }
+        match self.only {
+            Some(feed) => self.dates.await_window(feed, &entries).await?,
+            None => self.advice_on_old = self.dates.keep_old(&mut entries).await?.or(self.advice_on_old.take()),
+        }
         self.recovered.old += self.dates.leave_out_old(&mut entries).await?;
+        self.recovered.advice = self.dates.advice_on_late(&entries).or(self.recovered.advice.take());
         self.recovered.imported += self.writer.write(&mut entries).await?;
         for (Entry { contents, .. }, is_doubtful) in entries.iter().zip(doubts) {
             let count = if is_doubtful { &mut self.recovered.doubtful } else { &mut self.recovered.calls };
@@ -247,7 +259,7 @@ impl<'a> Recovery<'a> {
         if is_blocked {
             self.pass_unreadable().await?;
         }
-        Ok(self.recovered)
+        Ok(self.recovered.clone())
     }
 
     /// Moves past the batches that come next among the letters themselves, and cannot be unpacked.

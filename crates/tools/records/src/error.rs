@@ -83,7 +83,7 @@ pub enum Error {
     #[error("no row has a member `{name}`; name the right one with --{option}, or leave that option out")]
     NoMember { name: String, option: &'static str },
     #[error(
-        "the durations in `{0}` can hardly be seconds, with so many of over 18 hours. Give --duration-unit \
+        "the durations in `{0}` can hardly be seconds, with so many of several hours. Give --duration-unit \
          milliseconds or the like, or --duration-unit seconds if they are right"
     )]
     DurationUnit(String),

@@ -11,6 +11,10 @@ const SECONDS_MAX: u64 = u16::MAX as u64;
 const TOO_LONG_CALLS_MIN: u64 = 3;
 /// And as many may have lasted under a second.
 const SHORT_CALLS_MIN: u64 = 3;
+/// Nearly three hours. Most calls last for more milliseconds than this, even in a campaign that has none of a minute.
+pub(crate) const HOURS_LONG: u16 = 10_000;
+/// Fewer calls may all really be that long.
+const HOURS_LONG_CALLS_MIN: u64 = 10;
 
 /// What one good row shows of its file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +28,7 @@ pub(crate) struct Signs {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct DurationSigns {
     is_too_long: bool,
+    is_hours_long: bool,
     is_whole_thousands: bool,
     is_under_a_second: bool,
     notation: Notation,
@@ -59,8 +64,8 @@ impl DurationSigns {
             _ => Notation::HardlyGrouped,
         };
         let is_whole_thousands = seconds > 0 && seconds.is_multiple_of(1000);
-        let signs =
-            Self { is_too_long: seconds > SECONDS_MAX, is_whole_thousands, is_under_a_second: seconds == 0, notation };
+        let (is_too_long, is_hours_long) = (seconds > SECONDS_MAX, seconds >= HOURS_LONG.into());
+        let signs = Self { is_too_long, is_hours_long, is_whole_thousands, is_under_a_second: seconds == 0, notation };
         (seconds > 0 || fraction.len() > 1 || matches!(fraction, [b'1'..=b'9'])).then_some(signs)
     }
 }
@@ -72,6 +77,7 @@ pub(crate) struct Survey {
     lacks: Option<[bool; FieldMapping::COUNT]>,
     durations: u64,
     too_long: u64,
+    hours_long: u64,
     whole_thousands: u64,
     under_a_second: u64,
     short_without_point: u64,
@@ -84,9 +90,12 @@ impl Survey {
     pub(crate) fn add(&mut self, signs: Signs) {
         let lacks = self.lacks.get_or_insert(signs.lacks);
         lacks.iter_mut().zip(signs.lacks).for_each(|(all, this)| *all &= this);
-        if let Some(DurationSigns { is_too_long, is_whole_thousands, is_under_a_second, notation }) = signs.duration {
+        if let Some(DurationSigns { is_too_long, is_hours_long, is_whole_thousands, is_under_a_second, notation }) =
+            signs.duration
+        {
             self.durations += 1;
             self.too_long += u64::from(is_too_long);
+            self.hours_long += u64::from(is_hours_long);
             self.whole_thousands += u64::from(is_whole_thousands);
             self.under_a_second += u64::from(is_under_a_second);
             self.short_without_point += u64::from(notation == Notation::ShortWithoutPoint);
@@ -108,7 +117,8 @@ impl Survey {
         let name = || fields.duration.clone().unwrap_or_default();
         let are_many_too_long = too_long >= TOO_LONG_CALLS_MIN && too_long > durations / 10;
         let are_scaled = too_long > 0 && durations > 1 && whole_thousands == durations;
-        if are_many_too_long || are_scaled {
+        let are_most_hours_long = self.hours_long >= HOURS_LONG_CALLS_MIN && self.hours_long > durations / 2;
+        if are_many_too_long || are_scaled || are_most_hours_long {
             return Err(Error::DurationUnit(name()));
         }
         if durations >= SHORT_CALLS_MIN && self.under_a_second == durations {

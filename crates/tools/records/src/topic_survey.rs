@@ -1,8 +1,10 @@
 //! The [survey](crate::survey) of a topic. A file is judged at its end, but a topic has none, and its calls must be judged
 //! before they apply. So the latest few thousand are surveyed, and while they are too few the verdict may be a doubt.
 
+use tidewater_model::CallKind;
+
 use crate::decoder::Contents;
-use crate::survey::{Signs, Survey};
+use crate::survey::{HOURS_LONG, Signs, Survey};
 use crate::{Decoder, FieldMapping, Flaw};
 
 /// A verdict is on the last one or two stretches of so many calls, so that a long past does not outweigh a change.
@@ -11,6 +13,8 @@ const STRETCH_CALLS: u64 = 1_000;
 const ENOUGH_CALLS: u64 = 100;
 /// Most calls last for fewer seconds than this, and for more milliseconds.
 const LONG_DURATION: u16 = 1_000;
+/// Whether each field matters to a text, whose duration and answer are the same whatever its record says.
+const MATTERS_TO_A_TEXT: [bool; FieldMapping::COUNT] = [false, true, false, true, true];
 
 /// What is to be made of the calls so far. Each text says what is wrong or may be, and what to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +23,7 @@ pub enum Verdict {
     Sound,
     /// A file of them would be taken, but they are few, and their durations fit another unit better.
     Odd(String),
-    /// The same, but one of them would also be cut to the longest duration that is kept.
+    /// The same, but half of them would last for hours, or one be cut to the longest duration that is kept.
     Unlikely(String),
     /// A file of them would be refused, but other records of the topic may clear them. If those do not, more are worth
     /// waiting for, unless this `is_final`.
@@ -35,15 +39,14 @@ pub struct TopicSurvey {
     /// The first holds the second's calls, and those of the stretch before.
     stretches: [Survey; 2],
     calls: u64,
-    /// How many the largest survey has had that was [consulted](Self::consult).
-    calls_elsewhere: u64,
-    /// The members that every call has lacked.
-    lacks: [bool; FieldMapping::COUNT],
+    /// For each member that no call has had, how many calls have needed it.
+    lacking: [Option<u64>; FieldMapping::COUNT],
     has_dated_call: bool,
     /// The first record that seems to have its time under another name, and how many do.
     unread_times: Option<(Flaw, u64)>,
     short_durations: u64,
     long_durations: u64,
+    hours_long_durations: u64,
     has_longest_duration: bool,
     wrong: Option<String>,
 }
@@ -55,12 +58,12 @@ impl TopicSurvey {
             fields: decoder.mapping().fields.clone(),
             stretches: Default::default(),
             calls: 0,
-            calls_elsewhere: 0,
-            lacks: [true; FieldMapping::COUNT],
+            lacking: [Some(0); FieldMapping::COUNT],
             has_dated_call: false,
             unread_times: None,
             short_durations: 0,
             long_durations: 0,
+            hours_long_durations: 0,
             has_longest_duration: false,
             wrong: None,
         }
@@ -77,13 +80,17 @@ impl TopicSurvey {
         self.has_dated_call |= !record.calls.is_empty();
         for call in record.calls.iter().filter(|_| !self.fields.is_empty()) {
             self.calls += 1;
-            self.lacks.iter_mut().zip(call.signs.lacks).for_each(|(all, this)| *all &= this);
+            let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
+            for ((count, lacks), matters) in self.lacking.iter_mut().zip(call.signs.lacks).zip(MATTERS_TO_A_TEXT) {
+                *count = count.filter(|_| lacks).map(|count| count + u64::from(matters || !is_text));
+            }
             self.stretches.iter_mut().for_each(|it| it.add(Signs { lacks: Default::default(), ..call.signs }));
             match call.fields.map_or(0, |fields| fields.duration) {
                 0 => {}
                 1..LONG_DURATION => self.short_durations += 1,
                 duration => {
                     self.long_durations += 1;
+                    self.hours_long_durations += u64::from(duration >= HOURS_LONG);
                     self.has_longest_duration |= duration == u16::MAX;
                 }
             }
@@ -97,8 +104,9 @@ impl TopicSurvey {
     /// Settles what doubts it can by a survey of other records of the topic, which may include these.
     pub fn consult(&mut self, other: &Self) {
         self.has_dated_call |= other.has_dated_call;
-        self.lacks.iter_mut().zip(other.lacks).for_each(|(own, theirs)| *own &= theirs);
-        self.calls_elsewhere = self.calls_elsewhere.max(other.calls);
+        for (own, theirs) in self.lacking.iter_mut().zip(other.lacking) {
+            *own = own.zip(theirs).map(|(own, theirs)| own.max(theirs));
+        }
         if let Some(((_, own), (_, theirs))) = self.unread_times.as_mut().zip(other.unread_times.as_ref()) {
             *own = *theirs.max(own);
         }
@@ -108,6 +116,7 @@ impl TopicSurvey {
         if are_durations_in_doubt && other.calls > self.calls && durations(other) >= durations(self) {
             (self.calls, self.stretches) = (other.calls, other.stretches.clone());
             (self.short_durations, self.long_durations) = (other.short_durations, other.long_durations);
+            self.hours_long_durations = other.hours_long_durations;
             self.wrong = self.wrong.take().or_else(|| other.wrong.clone());
         }
     }
@@ -125,11 +134,11 @@ impl TopicSurvey {
             };
         }
         let mut members = Survey::default();
-        members.add(Signs { lacks: self.lacks.map(|lacks| lacks && self.calls > 0), ..Signs::default() });
+        members.add(Signs { lacks: self.lacking.map(|count| count > Some(0)), ..Signs::default() });
         if let Err(error) = members.check(&self.fields) {
             return Verdict::Unproven {
                 why: error.to_string(),
-                is_final: self.calls.max(self.calls_elsewhere) >= ENOUGH_CALLS,
+                is_final: self.lacking.iter().any(|&count| count >= Some(ENOUGH_CALLS)),
             };
         }
         if !self.are_durations_odd() {
@@ -140,7 +149,8 @@ impl TopicSurvey {
              with --duration-unit",
             self.fields.duration.as_deref().unwrap_or_default()
         );
-        if self.has_longest_duration { Verdict::Unlikely(why) } else { Verdict::Odd(why) }
+        let are_half_hours_long = 2 * self.hours_long_durations >= self.short_durations + self.long_durations;
+        if self.has_longest_duration || are_half_hours_long { Verdict::Unlikely(why) } else { Verdict::Odd(why) }
     }
 
     fn are_durations_odd(&self) -> bool {

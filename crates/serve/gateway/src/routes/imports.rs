@@ -110,6 +110,7 @@ pub async fn spans(
             name: sources.imports().name_of(source),
             first,
             last,
+            unfinished_below: sources.unfinished_below(source),
         });
         (files.collect(), sources.streamed())
     };

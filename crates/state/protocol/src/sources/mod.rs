@@ -427,6 +427,14 @@ impl Sources {
         }
     }
 
+    /// If a file has claimed rows that have been neither applied nor given up, the id below which all its rows are.
+    pub fn unfinished_below(&self, file: &Source) -> Option<u64> {
+        let claim = self.imports.claim(file).filter(|claim| claim.rows > 0)?;
+        let below = claim.seq_offset.saturating_add(claim.rows);
+        let ids = claim.seq_offset..=below - 1;
+        (self.repeats_among(file, &ids) != [ids]).then_some(below)
+    }
+
     fn seen_of(&self, source: Option<Source>) -> &Seen {
         source.and_then(|source| self.entries.get(&source)).map_or(&Seen::Nothing, |entry| &entry.seen)
     }

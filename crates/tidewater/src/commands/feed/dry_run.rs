@@ -8,7 +8,7 @@ use tidewater_client::Client;
 use tidewater_command::fields::Fields;
 use tidewater_command::output::utc;
 use tidewater_command::preview::{ROWS_SHOWN, Shown, preview};
-use tidewater_feed::{Kafka, Mapping, Sampled, sample};
+use tidewater_feed::{Kafka, Mapping, Sampled, advice, sample};
 use tidewater_import::RowsLeftOut;
 use tidewater_model::{Bounds, OutOfBounds, Time};
 use tidewater_records::{TopicSurvey, Verdict};
@@ -28,9 +28,9 @@ struct Summary {
     times: Option<(Time, Time)>,
     bad_records: u64,
     first_flaw: Option<String>,
-    /// How many calls the cluster would not take, and the latest time of those.
-    old: (u64, Time),
-    after: (u64, Time),
+    /// The times of the calls that the cluster would not take.
+    old: Vec<Time>,
+    after: Vec<Time>,
 }
 
 pub async fn run(
@@ -80,15 +80,17 @@ pub async fn run(
         Verdict::Unlikely(why) | Verdict::Unproven { why, .. } | Verdict::Wrong(why) => bail!(why),
     }
     let bad = first_flaw.map(|flaw| format!("{} records would be dead letters, first {flaw}", HumanCount(bad_records)));
+    // Among newer calls the old ones are a backlog, and no reason to move the window.
+    let is_backlog = calls - self_calls > old.len() as u64;
     let outside = [(OutOfBounds::Old, old, "left out"), (OutOfBounds::After, after, "dead letters")];
-    let outside =
-        outside.into_iter().filter(|(_, (count, _), _)| *count > 0).filter_map(|(why, (count, time), fate)| {
-            Some(format!(
-                "{} calls would be {fate}, and the latest is {}",
-                HumanCount(count),
-                bounds?.explain(why, time)
-            ))
-        });
+    let outside = outside.into_iter().filter_map(|(why, times, fate)| {
+        let count = HumanCount(times.len() as u64);
+        let advice = advice(bounds?, why, times)?;
+        Some(match why {
+            OutOfBounds::Old if is_backlog => format!("{count} calls would be {fate}, as older than the window"),
+            _ => format!("{count} calls would be {fate}, and the latest is {advice}"),
+        })
+    });
     let left_out = Vec::from_iter(bad.into_iter().chain(outside));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
@@ -110,8 +112,7 @@ impl Summary {
             self.with_fields += u64::from(call.fields.is_some());
             self.times = Some(self.times.map_or((time, time), |(first, last)| (first.min(time), last.max(time))));
             if let Some(Err(why)) = bounds.map(|bounds| bounds.judge(call.edge)) {
-                let (count, latest) = if why == OutOfBounds::Old { &mut self.old } else { &mut self.after };
-                (*count, *latest) = (*count + 1, time.max(*latest));
+                if why == OutOfBounds::Old { &mut self.old } else { &mut self.after }.push(time);
             }
         }
     }

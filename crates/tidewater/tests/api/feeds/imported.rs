@@ -14,13 +14,15 @@ const ROWS: u64 = 100;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_call_that_is_in_a_file_and_in_a_topic_counts_once() {
     let kafka = Kafka::start();
-    in_parallel(0..7, async |scene| match scene {
+    in_parallel(0..9, async |scene| match scene {
         0 => as_a_feed_stops_at_a_files_times_until_it_is_told_what_to_do(&kafka).await,
         1 => if_it_is_fed_while_the_file_is_being_checked(&kafka).await,
         2 => if_it_is_imported_while_its_batch_is_on_its_way(&kafka).await,
-        3 => if_its_importer_dies_and_is_run_again(&kafka).await,
+        3 => if_its_importer_dies(&kafka, "run-again").await,
         4 => and_no_import_beside_a_feed_holds_that_up(&kafka).await,
         5 => after_a_restore_that_forgets_the_skip_and_its_group(&kafka).await,
+        6 => if_its_importer_dies(&kafka, "given-up").await,
+        7 => if_its_importer_dies(&kafka, "gone").await,
         _ => if_the_first_release_imported_it(&kafka).await,
     });
 }
@@ -113,15 +115,26 @@ async fn if_it_is_imported_while_its_batch_is_on_its_way(kafka: &Kafka) {
     run(&cluster, &["verify"]).unwrap();
 }
 
-async fn if_its_importer_dies_and_is_run_again(kafka: &Kafka) {
-    let cluster = beside_a_file(kafka, "unfinished").await;
+/// No call is left out for rows that the cluster lacks, unless an operator gives those up.
+async fn if_its_importer_dies(kafka: &Kafka, sequel: &str) {
+    let cluster = beside_a_file(kafka, sequel).await;
+    let feed = |options: &str| kafka.feed(&cluster, &format!("calls --topic {sequel} --group {sequel}-{options}"));
     import_up_to(&cluster, "POST /v1/imports/begin").await.0.crash();
-    kafka.send_to("unfinished", 0, calls_of_the_file()).await;
-    assert_stops(&mut kafka.feed(&cluster, "calls --topic unfinished"), "--skip-imported-times");
-    let _told = kafka.feed(&cluster, "calls --topic unfinished --group unfinished --skip-imported-times");
-    total_after(kafka, "unfinished", &cluster, 600).await;
-    assert_imported(&cluster, &["history"]);
-    assert_eq!(total_weight(&cluster).await, ROWS + 1);
+    kafka.send_to(sequel, 0, calls_of_the_file()).await;
+    assert_stops(&mut feed("plain"), "--skip-imported-times");
+    let mut told = feed("told --skip-imported-times");
+    let closing = || Some(told.output().split_once("`tidewater ")?.1.split_once('`')?.0.to_owned());
+    let closing = wait_for("the feed to say what it waits for", closing);
+    match sequel {
+        "run-again" => _ = assert_imported(&cluster, &["history"]),
+        "given-up" => _ = run(&cluster, &Vec::from_iter(closing.split(' '))).unwrap(),
+        _ => {
+            told.crash();
+            told = feed("counting --anyway");
+        }
+    }
+    assert_eq!(total_after(kafka, sequel, &cluster, 600).await, if sequel == "given-up" { 1 } else { ROWS + 1 });
+    assert_eq!(told.ended(), None);
 }
 
 /// A new file of other calls is imported before each of the feed's batches, at the very time of the feed's own.

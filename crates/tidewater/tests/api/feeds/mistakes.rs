@@ -8,13 +8,16 @@ const WINDOWED: &[&str] = &["--workers", "1", "--window", "7d", "--programs", "a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_judges_records_as_an_import_judges_rows() {
     let kafka = Kafka::start();
-    in_parallel(0..7, async |scene| match scene {
+    in_parallel(0..10, async |scene| match scene {
         0 => each_mistake_stops_it_before_any_call_and_fails_a_dry_run(&kafka).await,
         1 => a_few_doubtful_records_wait_for_more(&kafka).await,
         2 => letters_are_judged_too(&kafka).await,
         3 => old_calls_are_left_out_and_counted(&kafka).await,
         4 => a_date_of_1970_is_set_aside_even_in_a_replay(&kafka).await,
         5 => calls_with_an_unread_time_are_never_given_up(&kafka).await,
+        6 => old_letters_wait_for_the_window_too(&kafka, "own").await,
+        7 => old_letters_wait_for_the_window_too(&kafka, "recovered").await,
+        8 => a_topic_may_begin_before_the_window_and_end_after_it(&kafka).await,
         _ => history_waits_for_the_window_to_be_moved(&kafka).await,
     });
 }
@@ -156,9 +159,55 @@ async fn calls_with_an_unread_time_are_never_given_up(kafka: &Kafka) {
 async fn history_waits_for_the_window_to_be_moved(kafka: &Kafka) {
     kafka.create("history", 1).await;
     let cluster = start(&[WINDOWED, &["--take-old-calls=false"]].concat()).await;
-    kafka.send_to("history", 0, (1..=50).map(|src| call(src, json!({"time": 1_700_000_000 + src})))).await;
+    let stray = call(999, json!({"time": 1_710_000_000}));
+    kafka.send_to("history", 0, history(1..=200).chain([stray])).await;
     let feed = kafka.feed(&cluster, "calls --topic history");
-    await_words(&feed, "`tidewater advance 2023-11-14T22:14:10Z`");
-    run(&cluster, &["advance", "2023-11-14T22:14:10Z"]).unwrap();
-    assert_eq!(await_calls(&cluster, 50).await, 50);
+    advance_as_told(&cluster, &feed);
+    assert_eq!(await_calls(&cluster, 200).await, 200);
+}
+
+/// A call a second, from 2023-11-14T22:13:20Z.
+fn history(callers: std::ops::RangeInclusive<u64>) -> impl Iterator<Item = String> {
+    callers.map(|src| call(src, json!({"time": 1_700_000_000 + src})))
+}
+
+fn advance_as_told(cluster: &Cluster, feed: &Process) {
+    let advised = || Some(feed.output().split_once("`tidewater advance ")?.1.split_once('`')?.0.to_owned());
+    run(cluster, &["advance", &wait_for("its advice", advised)]).unwrap();
+}
+
+async fn old_letters_wait_for_the_window_too(kafka: &Kafka, topic: &str) {
+    kafka.create(topic, 1).await;
+    let cluster = start(&[WINDOWED, &["--take-old-calls=false"]].concat()).await;
+    kafka.send_to(topic, 0, history(1..=20)).await;
+    let mistaken = kafka.feed(&cluster, &format!("calls --topic {topic} --src caller --group {topic}"));
+    let mark = format!("kafka:{topic}:0:read");
+    eventually("the letters", async || super::remedies::closed_below(&cluster, &mark).await == Some(20)).await;
+    drop(mistaken);
+    let options = if topic == "own" { "" } else { "-dead-letters --recover" };
+    let mended = || kafka.feed(&cluster, &format!("calls --topic {topic}{options}"));
+    let first = mended();
+    advance_as_told(&cluster, &first);
+    let _again = (topic != "own").then(mended);
+    assert_eq!(await_calls(&cluster, 20).await, 20);
+}
+
+/// Its first batch has only an old call, and its latest records are after the window.
+async fn a_topic_may_begin_before_the_window_and_end_after_it(kafka: &Kafka) {
+    kafka.create("spanning", 1).await;
+    let options = ["--take-old-calls=false", "--until", "2023-11-14T22:13:30Z"];
+    let cluster = start(&[WINDOWED, &options].concat()).await;
+    let feed = |run: u32| kafka.feed(&cluster, &format!("calls --topic spanning --group spanning-{run}"));
+    kafka.send_to("spanning", 0, [call(999, json!({"time": 1_600_000_000}))]).await;
+    let first = feed(1);
+    await_words(&first, "holding 1 old calls");
+    kafka.send_to("spanning", 0, history(11..=30)).await;
+    await_words(&first, "1 calls have been left out");
+    kafka.send_to("spanning", 0, history(1..=10)).await;
+    assert_eq!(await_calls(&cluster, 10).await, 10);
+    drop(first);
+
+    advance_as_told(&cluster, &feed(2));
+    let _third = feed(3);
+    assert_eq!(await_calls(&cluster, 30).await, 30);
 }

@@ -127,6 +127,29 @@ fn enough_records_are_sound_just_if_a_file_of_them_is_taken() {
 }
 
 #[test]
+fn milliseconds_of_short_calls_are_never_taken_for_hours_however_few() {
+    let verdict = |length, count| survey_of(&with_duration("length", None), &lasting(vec![length; count])).verdict();
+    for count in 1..=200 {
+        assert!(!matches!(verdict(30_409.0, count), Verdict::Sound | Verdict::Odd(_)), "{count}");
+        assert!(matches!(verdict(7_200.0, count), Verdict::Sound | Verdict::Odd(_)), "{count}");
+    }
+    assert!(matches!(verdict(30_409.0, 100), Verdict::Wrong(_)));
+}
+
+#[test]
+fn texts_need_no_duration_and_do_not_vouch_for_its_name() {
+    let mut mapping = with_duration("length", None);
+    mapping.fields.kind = Some("kind".into());
+    let verdict = |calls| {
+        let kinds = [vec!["sms"; 200], vec!["voice"; calls]].concat();
+        survey_of(&mapping, &Vec::from_iter(kinds.iter().map(|kind| call(json!({"kind": kind}))))).verdict()
+    };
+    assert_eq!(verdict(0), Verdict::Sound);
+    assert!(matches!(verdict(1), Verdict::Unproven { is_final: false, .. }));
+    assert!(matches!(verdict(100), Verdict::Unproven { is_final: true, .. }));
+}
+
+#[test]
 fn a_long_past_does_not_outweigh_a_change_of_unit() {
     let records = lasting([60.0; 50_000].into_iter().chain([95_409.0; 250]));
     assert!(matches!(survey_of(&with_duration("length", None), &records).verdict(), Verdict::Wrong(_)));
@@ -144,7 +167,8 @@ fn other_records_settle_the_doubt_about_a_few_and_never_clear_many_that_are_wron
     };
     assert!(matches!(consulting(&[call(json!({}))], &seconds), (Verdict::Unproven { .. }, Verdict::Sound)));
     assert!(matches!(consulting(&lasting([86_400.0]), &seconds), (Verdict::Unlikely(_), Verdict::Sound)));
-    assert!(matches!(consulting(&lasting([45_409.0]), &milliseconds), (Verdict::Odd(_), Verdict::Wrong(_))));
+    assert!(matches!(consulting(&lasting([45_409.0]), &milliseconds), (Verdict::Unlikely(_), Verdict::Wrong(_))));
+    assert!(matches!(consulting(&lasting([4_409.0]), &milliseconds), (Verdict::Odd(_), Verdict::Wrong(_))));
     assert!(matches!(consulting(&lasting([0.4; 3]), &seconds), (Verdict::Unproven { .. }, Verdict::Sound)));
     assert!(matches!(consulting(&lasting([95_409.0; 100]), &seconds), (Verdict::Wrong(_), Verdict::Wrong(_))));
 }
