@@ -1,7 +1,7 @@
 // The frame around the pages: navigation, search, the cluster's health, and the request for a token.
 
 import { render } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { access, findNumber, isLasting, isSignedIn, read, Refusal, signIn, signOut } from "./api";
 import { PathPage } from "./ask/path";
 import { QueryPage } from "./ask/query";
@@ -72,7 +72,7 @@ function Pages() {
             </a>
           ))}
         </nav>
-        <Search />
+        <Search page={isInvestigating ? "investigation" : at.kind} />
         <HealthBadge status={status} isWell={warnings.length === 0} />
         {isSignedIn() && (
           <button class="link" onClick={signOut}>
@@ -107,10 +107,11 @@ function Brand() {
   );
 }
 
-function Search() {
+function Search({ page }: { page: string }) {
   const field = useRef<HTMLInputElement>(null);
   const [failure, setFailure] = useFailure();
-  useEffect(() => setFailure(), [useSignal(route).hash]);
+  // Not at each change of address, since the console opens the top ring by itself.
+  useLayoutEffect(() => setFailure(), [page]);
   const submit = async (event: Event) => {
     event.preventDefault();
     setFailure();

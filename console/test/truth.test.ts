@@ -167,6 +167,21 @@ test("a search's error does not follow the analyst to another page", async () =>
   await page.getByRole("search").locator(".notice").waitFor({ state: "detached" });
 });
 
+test("a search's error stays while the investigation opens something behind it", async () => {
+  const [id] = mobiles(135_000, 1);
+  await cluster.apply([`flag,${id},,`]);
+  const page = await visit("#/");
+  await search(page, "0740x");
+  await shows(page.getByRole("search"), "Not found");
+  await page.evaluate((hash) => (location.hash = hash), `#/subscriber/id:${id}`);
+  await page
+    .getByRole("heading", { name: national(id) })
+    .first()
+    .waitFor();
+  await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))));
+  assert.equal(await page.getByRole("search").locator(".notice").count(), 1);
+});
+
 test("a flag that a colleague has forestalled is not called saved", async () => {
   const [id] = mobiles(140_000, 1);
   const page = await visit(`#/subscriber/${id}`);
