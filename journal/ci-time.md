@@ -37,7 +37,7 @@ With the release build and the lints that is about 500 core-minutes, so no sched
 | All builds, then the timed tests on 21 cores, beside the clients, acceptance and the simulator in turn on 11 | 23.7 minutes. The 11 stood nearly idle for seven, while the clients and acceptance waited on their clocks. One test's timeout cost two of those |
 | jemalloc in the simulator | 8% less CPU in `storm`, and 2% in `calm`, in one run each. Not kept |
 | Cheaper flags for Kafka's JVMs | They already run without the optimising compiler, and their time is in handling requests |
-| **The timed tests start as soon as they are built, on 19 cores. The rest share 13, where the simulator has the lowest priority** | Chosen |
+| **The timed tests start as soon as they are built, on 19 cores. The rest share 13, where the simulator has the lowest priority** | 17.8 minutes from a fresh clone, with the tools installed, in a run that failed two tests. The timed tests end last, 100 s after the rest |
 
 Nextest books each test's cores from `.config/nextest.toml`, and starts the longest kinds first. The S3 server is built beside the tests, since on a fresh machine its build used to run among the timed ones.
 

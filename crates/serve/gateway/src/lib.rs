@@ -72,7 +72,7 @@ use crate::state::GatewayState;
 /// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
 /// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;
 /// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
-/// Err(gateway.serve(listener, async {}).await.into())
+/// Err(gateway.serve(listener, Box::pin(async {})).await.into())
 /// # }
 /// ```
 pub struct Gateway {
