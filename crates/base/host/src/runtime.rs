@@ -6,6 +6,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 
+use crate::Lanes;
+
 /// Time and tasks. Time only paces work and raises suspicion: no promise rests on it.
 ///
 /// ```
@@ -62,6 +64,11 @@ pub trait Runtime: Send + Sync {
 
     /// The memory that this node uses, in bytes.
     fn resident_bytes(&self) -> u64;
+
+    /// The lanes among which a worker shares its supersteps. Their number never changes.
+    fn lanes(&self) -> Lanes {
+        Lanes::in_turn(1)
+    }
 }
 
 impl dyn Runtime {

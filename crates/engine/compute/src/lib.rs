@@ -12,6 +12,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod exchange;
+pub mod lanes;
 mod limits;
 pub mod migrate;
 pub mod planning;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::PREFETCH_BATCH;
+use tidewater_host::Lanes;
 use tidewater_model::Rank;
 use tidewater_model::format::{FormatError, append, take};
 use tidewater_protocol::results::Traffic;
@@ -240,6 +241,11 @@ impl Outbox {
         self.messages.extend(written.map(|(to, body)| Posted { channel, to: Some(to), item_bytes, body: body.into() }));
     }
 
+    /// The same for each lane's buffers. They arrive in the order of the lanes.
+    pub fn post_all(&mut self, channel: Channel, buffers: impl IntoIterator<Item = SendBuffers>) {
+        buffers.into_iter().for_each(|buffers| self.post(channel, buffers));
+    }
+
     /// Sends all that has been posted so far to each addressee's backups too. They share the bytes.
     pub fn copy_to(&mut self, backups: &[Vec<Rank>]) {
         let mut copies = Vec::new();
@@ -354,6 +360,61 @@ impl Inbox {
             Some(batch)
         }))
     }
+
+    /// One lane's share of a channel's messages, about as long as any other's. The shares follow each other in the order
+    /// of the lanes, so mail that the lanes write from them keeps the channel's order.
+    pub fn shared_messages(&self, channel: Channel, lanes: &Lanes, lane: usize) -> impl Iterator<Item = (Rank, &[u8])> {
+        let (share, mut passed) = (lanes.share(lane, self.bytes(channel) as usize), 0);
+        self.messages(channel).filter(move |(_, body)| {
+            passed += body.len();
+            share.contains(&(passed - body.len().div_ceil(2)))
+        })
+    }
+
+    /// The items of [`Inbox::shared_messages`], each with its sender.
+    pub fn shared_items<T: DeserializeOwned>(
+        &self,
+        channel: Channel,
+        lanes: &Lanes,
+        lane: usize,
+    ) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
+        let messages = self.shared_messages(channel, lanes, lane);
+        messages.flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
+    }
+
+    /// The same for items that all have one size, among which even a single message can be shared. Each run of whole
+    /// items comes with its sender.
+    pub fn shared_runs(
+        &self,
+        channel: Channel,
+        item_bytes: usize,
+        lanes: &Lanes,
+        lane: usize,
+    ) -> impl Iterator<Item = Result<(Rank, &[u8]), FormatError>> {
+        let (share, mut passed) = (lanes.share(lane, self.bytes(channel) as usize / item_bytes), 0);
+        self.messages(channel).filter_map(move |(from, body)| {
+            if !body.len().is_multiple_of(item_bytes) {
+                return Some(Err(FormatError::Malformed("message")));
+            }
+            let first = passed;
+            passed += body.len() / item_bytes;
+            let [start, end] = [share.start, share.end].map(|item| (item.clamp(first, passed) - first) * item_bytes);
+            (start < end).then(|| Ok((from, &body[start..end])))
+        })
+    }
+
+    /// [`Inbox::shared_runs`] of plain items. They must be packed, so that any address will do.
+    pub fn shared_plain_items<T: Pod>(
+        &self,
+        channel: Channel,
+        lanes: &Lanes,
+        lane: usize,
+    ) -> impl Iterator<Item = Result<(Rank, &[T]), FormatError>> {
+        self.shared_runs(channel, size_of::<T>(), lanes, lane).map(|run| {
+            let (from, run) = run?;
+            Ok((from, bytemuck::try_cast_slice(run).map_err(|_| FormatError::Malformed("message"))?))
+        })
+    }
 }
 
 /// Reads a message piece by piece, to its end or its first error.
@@ -370,6 +431,28 @@ mod tests {
 
     impl Aggregate for [u64; 1] {
         const TAG: [u8; 4] = <[u64; 3]>::TAG;
+    }
+
+    #[test]
+    fn the_lanes_shares_make_up_a_channel_in_its_order() {
+        let mut numbers = 0..=u8::MAX;
+        let message = |(from, items): (Rank, usize)| {
+            let body = Bytes::from_iter(numbers.by_ref().take(3 * items));
+            Message { channel: Channel::Updates, from, to: None, packed_item_bytes: 0, body }
+        };
+        let messages = [(0, 1), (0, 40), (1, 2), (3, 1), (3, 17)].map(message);
+        let inbox = Inbox::new(messages.to_vec(), Aggregates::default());
+        let whole = Vec::from_iter(inbox.items::<[u8; 3]>(Channel::Updates).map(Result::unwrap));
+        for lanes in [1, 2, 5, 32].map(Lanes::in_turn) {
+            let shares = (0..lanes.count()).flat_map(|lane| inbox.shared_items(Channel::Updates, &lanes, lane));
+            assert_eq!(Vec::from_iter(shares.map(Result::unwrap)), whole);
+            for lane in 0..lanes.count() {
+                let runs = inbox.shared_plain_items(Channel::Updates, &lanes, lane).map(Result::unwrap);
+                let items = runs.flat_map(|(from, run)| run.iter().map(move |&item| (from, item)));
+                assert_eq!(Vec::from_iter(items), whole[lanes.share(lane, whole.len())]);
+            }
+        }
+        assert!(inbox.shared_runs(Channel::Updates, 2, &Lanes::in_turn(1), 0).any(|run| run.is_err()));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_host::{Host, race};
+use tidewater_host::{Host, Lanes, race};
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
@@ -81,6 +81,7 @@ pub struct Peers {
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
     memory: MemoryGuard,
+    lanes: Lanes,
 }
 
 impl Peers {
@@ -100,18 +101,29 @@ impl Peers {
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
             memory: MemoryGuard::new(&host.runtime, None),
+            lanes: host.runtime.lanes(),
         }
     }
 
     /// Goes on among the workers of the epoch's next term. Frames of earlier terms are dropped from then on.
     pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
-        let next = Self::new(&self.host, epoch, self.rank, &self.mailbox);
+        let next = Self { lanes: self.lanes.clone(), ..Self::new(&self.host, epoch, self.rank, &self.mailbox) };
         *self = Self { bytes_sent: self.bytes_sent, waited: self.waited, memory: self.memory.clone(), ..next };
     }
 
     /// Has every exchange fail once this worker is too far beyond so many bytes.
     pub fn with_memory_limit(self, limit_bytes: Option<u64>) -> Self {
         Self { memory: MemoryGuard::new(&self.host.runtime, limit_bytes), ..self }
+    }
+
+    /// Has this worker use other lanes than its runtime's.
+    pub fn with_lanes(self, lanes: Lanes) -> Self {
+        Self { lanes, ..self }
+    }
+
+    /// This worker's lanes. Other workers may have more or fewer.
+    pub fn lanes(&self) -> &Lanes {
+        &self.lanes
     }
 
     /// For work that may take much memory between two exchanges.

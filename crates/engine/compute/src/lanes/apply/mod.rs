@@ -1,0 +1,1 @@
+//! Applying updates to the lanes of a worker.

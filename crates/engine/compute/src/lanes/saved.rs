@@ -1,0 +1,1 @@
+//! Bases, deltas and pins of the lanes.
