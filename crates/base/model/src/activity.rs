@@ -119,6 +119,14 @@ impl LastingActivity<'_> {
         )
     }
 
+    /// The bucket so many steps after the first, if it is in use. If it has few records, `visit` is given the hour of each
+    /// in order, and the bucket comes without them, and with `true`.
+    #[inline(always)]
+    pub fn visit_bucket(&self, steps: usize, visit: impl FnMut(usize)) -> Option<(Bucket, bool)> {
+        let bytes = Some(self.sections.buckets[steps]).filter(|bytes| !bytes.is_empty())?;
+        Some(Bucket::unpack_few(bytes, visit).map_or_else(|| (Bucket::unpack(bytes), false), |bucket| (bucket, true)))
+    }
+
     /// In order.
     #[inline]
     pub fn handsets(&self) -> impl Iterator<Item = u64> {

@@ -35,7 +35,10 @@ pub use kcore::KCore;
 pub use margin::{Margin, NeighbourChange};
 pub use pagerank::PageRank;
 pub use paths::ShortestPaths;
-pub use program::{ActivityParts, HUB_DEGREE, Hubs, Program, Totals, Vertex, VertexContext, Word, is_same};
+pub use program::{
+    ActivityDigest, ActivityParts, HUB_DEGREE, Hubs, Program, QuietNeighbours, Totals, Vertex, VertexContext, Word,
+    is_same,
+};
 pub use schema::{ABSENT, Column, Meaning, Misfit, ROW_COLUMNS_MAX, Row, Schema, row};
 pub use spec::{ModelFile, ParameterError, Parameters, ProgramSpec};
 pub use triangle_limit::{TRIANGLE_DEGREE_MAX, TriangleLimit};

@@ -84,7 +84,27 @@ pub trait Vertex {
     /// What is kept of the fields of the calls that it has made. Only a [`Program`] that declares
     /// [`READS_ACTIVITY`](Program::READS_ACTIVITY) may ask.
     fn activity(&self) -> Activity<'_>;
+    /// What [`Program::digest_activity`] made of its activity, if the engine has kept that. If not, the program must
+    /// come to the same result from [`Vertex::activity`].
+    fn activity_digest(&self) -> Option<&ActivityDigest> {
+        None
+    }
 }
+
+/// Up to eight neighbours whose values are all zeros, laid out for vector instructions. Every number is below 256, and a
+/// place that is not in use has zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QuietNeighbours {
+    /// The weight of the vertex's edge to each.
+    pub made: [i16; 8],
+    /// The weight of each one's edge to the vertex.
+    pub received: [i16; 8],
+    /// How many neighbours each has in common with the vertex, if the program reads those.
+    pub common: [i16; 8],
+}
+
+/// All that a program needs of an activity. See [`Program::digest_activity`].
+pub type ActivityDigest = [u8; 48];
 
 /// What a vertex knows about the previous round.
 pub trait VertexContext<Value>: Vertex {
@@ -97,6 +117,12 @@ pub trait VertexContext<Value>: Vertex {
     /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
     /// if there are more. See [`TriangleLimit`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
+    /// Gives `visit` some or all of the *quiet* neighbours, whose values are all zeros, eight at a time.
+    fn visit_quiet_neighbours(&self, _visit: impl FnMut(QuietNeighbours)) {}
+    /// Those of [`VertexContext::neighbours_with_common`] that [`VertexContext::visit_quiet_neighbours`] leaves out.
+    fn other_neighbours(&self) -> impl Iterator<Item = (Weights, Value, u8)> {
+        self.neighbours_with_common()
+    }
     /// For each of its handsets that other vertices have in their activities too, [what it sees](UserCounts::seen_by) of
     /// those. Suspects are counted only in the last round. The program must say that it
     /// [reads them](Program::reads_shared_handsets).
@@ -229,6 +255,12 @@ pub trait Program: Send + Sync + 'static {
     /// Which parts a program that [reads activities](Program::READS_ACTIVITY) needs. Changes to others cost it nothing.
     fn activity_parts(&self) -> ActivityParts {
         ActivityParts::Everything
+    }
+
+    /// All that the program needs of an activity. The engine may keep these bytes for [`Vertex::activity_digest`], and
+    /// then lets only a change in them use up margins. A program must answer `Some` for every activity or for none.
+    fn digest_activity(&self, _activity: Activity<'_>) -> Option<ActivityDigest> {
+        None
     }
 
     /// Whether the program calls [`VertexContext::shared_handsets`]. Only then does the engine list each handset's users.

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use tidewater_model::Weights;
+use tidewater_programs::QuietNeighbours;
 
 use crate::fields::{self, FIELD_FEATURES, FieldFeatures};
 use crate::standing::{LEVELS, SUSPECT_LEVEL, Standing};
@@ -110,8 +111,9 @@ pub(crate) fn with_reach_capped(features: Features) -> Features {
         let names = names();
         std::array::from_fn(|feature| if REACH.contains(&names[feature].as_str()) { REACH_MAX } else { u8::MAX })
     });
-    let limits = &*LIMITS;
-    std::array::from_fn(|feature| features[feature].min(limits[feature]))
+    let mut features = features;
+    features.iter_mut().zip(&*LIMITS).for_each(|(feature, &limit)| *feature = limit.min(*feature));
+    features
 }
 
 /// What a subscriber sees of one contact.
@@ -165,7 +167,7 @@ static TIES: LazyLock<Vec<[[Ties; 5]; 4]>> = LazyLock::new(|| {
         let counted =
             [is_mutual, is_mutual && is_knit, is_out, is_warm && is_out, common > 0, calls >= 2, true, is_knit];
         let others = std::array::from_fn(|lane| i16::from(counted[lane]) * if lane < 6 { 1 } else { digits });
-        Ties { contacts: kinds.map(i16::from), others }
+        if calls == 0 { Ties::default() } else { Ties { contacts: kinds.map(i16::from), others } }
     };
     let by_calls = |calls| std::array::from_fn(|way| std::array::from_fn(|common| ties(calls, way, common)));
     (0..=CALLS_MAX).map(by_calls).collect()
@@ -281,8 +283,43 @@ pub(crate) fn count(own: Standing, contacts: impl Iterator<Item = Contact>) -> F
 /// The same, if each contact stands for so many like it.
 #[inline(always)]
 pub(crate) fn count_classes(own: Standing, contacts: impl Iterator<Item = (Contact, u16)>) -> Features {
-    let (table, mut sums, mut company) = (&TIES[..=CALLS_MAX as usize], Ties::default(), Company::default());
-    let (mut all_common, mut top_common, mut top_calls) = (0_u32, 0, 0);
+    count_after(own, &Quiet::default(), contacts)
+}
+
+/// What the contacts whose values are all zeros add up to, in eight lanes.
+#[derive(Default)]
+pub(crate) struct Quiet {
+    ties: Ties,
+    all_common: [i16; 8],
+    top_common: [i16; 8],
+    top_calls: [i16; 8],
+}
+
+impl Quiet {
+    #[inline(always)]
+    pub(crate) fn add(&mut self, QuietNeighbours { made, received, common }: QuietNeighbours) {
+        let table = TIES[..=CALLS_MAX as usize].as_flattened().as_flattened();
+        let mut places = [0; 8];
+        for lane in 0..8 {
+            let (calls, common) =
+                ((made[lane] + received[lane]).min(CALLS_MAX as i16), common[lane].min(COMMON_MAX as i16));
+            places[lane] = 20 * calls + 5 * made[lane].min(1) + 10 * received[lane].min(1) + common.min(4);
+            self.all_common[lane] += common;
+            self.top_common[lane] = self.top_common[lane].max(common);
+            self.top_calls[lane] = self.top_calls[lane].max(calls);
+        }
+        // Without the hint, the loop above is merged into this one and is not vectorised.
+        std::hint::black_box(&places).iter().for_each(|&place| self.ties.add(&table[usize::from(place as u16)]));
+    }
+}
+
+/// The same, with some more contacts that have been added up already.
+#[inline(always)]
+pub(crate) fn count_after(own: Standing, quiet: &Quiet, contacts: impl Iterator<Item = (Contact, u16)>) -> Features {
+    let (table, mut sums, mut company) = (&TIES[..=CALLS_MAX as usize], quiet.ties, Company::default());
+    let mut all_common = quiet.all_common.iter().sum::<i16>() as u32;
+    let mut top_common = quiet.top_common.into_iter().fold(0, i16::max) as u32;
+    let mut top_calls = quiet.top_calls.into_iter().fold(0, i16::max) as u64;
     contacts.for_each(
         #[inline(always)]
         |(Contact { weights, common, standing }, count)| {

@@ -4,9 +4,10 @@ use std::hash::{Hash, Hasher};
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::hash::{mix, unmix};
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
-    ActivityParts, Hubs, Margin, NeighbourChange, Program, Row, Schema, TriangleLimit, Vertex, VertexContext, Vote,
+    ActivityDigest, ActivityParts, Hubs, Margin, NeighbourChange, Program, Row, Schema, TriangleLimit, Vertex,
+    VertexContext, Vote,
 };
 
 use crate::features::{self, Contact};
@@ -104,8 +105,13 @@ impl Suspicion {
 
     #[inline]
     fn fields(&self, vertex: &impl VertexContext<Value>) -> FieldFeatures {
-        let calling = self.model.reads_fields().then(|| Calling::of(vertex.activity(), self.model.costly()));
-        match calling.flatten().as_ref().map(FieldFeatures::of) {
+        let own = match vertex.activity_digest() {
+            _ if !self.model.reads_fields() => None,
+            // The first feature is 0 only for a subscriber that has no calls with fields.
+            Some(&digest) => (digest[0] > 0).then_some(FieldFeatures(digest)),
+            None => Calling::of(vertex.activity(), self.model.costly()).as_ref().map(FieldFeatures::of),
+        };
+        match own {
             Some(own) if self.model.reads_shared_handsets() => own.sharing(vertex.shared_handsets()),
             Some(own) => own,
             None => FieldFeatures::NONE,
@@ -129,8 +135,8 @@ impl Suspicion {
             vertex.set_margin(UNSCORED);
             return (0, None);
         }
-        let is_crowded = own.is_crowded(vertex.neighbours().map(|(_, neighbour)| neighbour.standing()));
-        let seen = vertex.neighbours().map(|(weights, it)| (it.standing().seen(is_crowded), weights.total()));
+        let is_crowded = own.is_crowded(vertex.other_neighbours().map(|(_, neighbour, _)| neighbour.standing()));
+        let seen = vertex.other_neighbours().map(|(weights, it, _)| (it.standing().seen(is_crowded), weights.total()));
         let is_scored = own.is_scored(round, seen) || self.shares_with_suspect(round, vertex);
         if is_crowded || !is_scored {
             vertex.set_margin(if is_crowded { CROWDED } else { UNSCORED });
@@ -141,14 +147,19 @@ impl Suspicion {
 
         // Labels are compared while features are counted, so that contacts are read only once.
         let mut least_hash = u64::MAX;
-        let contacts = vertex.neighbours_with_common().map(|(weights, neighbour, common)| {
+        let mut quiet = features::Quiet::default();
+        vertex.visit_quiet_neighbours(
+            #[inline(always)]
+            |some| quiet.add(some),
+        );
+        let contacts = vertex.other_neighbours().map(|(weights, neighbour, common)| {
             let standing = neighbour.standing().seen(is_crowded);
             if standing.is_suspect() && (common > 0 || features::is_warm(weights)) {
                 least_hash = neighbour.label().map(mix).into_iter().fold(least_hash, u64::min);
             }
             Contact { weights, common: common.into(), standing }
         });
-        let features = self.model.version().seen(features::count(own, contacts));
+        let features = self.model.version().seen(features::count_after(own, &quiet, contacts.map(|it| (it, 1))));
         let score = self.model.score(round, &features::with_fields(features, &self.fields(vertex)));
         let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
         (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
@@ -226,6 +237,11 @@ impl Program for Suspicion {
 
     fn activity_parts(&self) -> ActivityParts {
         if self.model.reads_fields() { ActivityParts::BucketsAndLinks } else { ActivityParts::Nothing }
+    }
+
+    #[inline]
+    fn digest_activity(&self, activity: Activity<'_>) -> Option<ActivityDigest> {
+        Some(Calling::of(activity, self.model.costly()).as_ref().map_or(FieldFeatures::NONE, FieldFeatures::of).0)
     }
 
     fn reads_shared_handsets(&self) -> bool {

@@ -103,6 +103,30 @@ impl Bucket {
                 *count = count.saturating_add(varint::take(&mut bytes) as u32);
             }
         }
+        Self::with_sums(records_by_hour, bytes)
+    }
+
+    /// Gives `visit` each record's hour, in order, and returns the rest of the bucket with no records in it. Most days have
+    /// far fewer records than hours. `None`, with nothing visited, if the day may have many.
+    #[inline(always)]
+    pub(super) fn unpack_few(bytes: &[u8], mut visit: impl FnMut(usize)) -> Option<Self> {
+        let start = &bytes[..bytes.len().min(size_of::<u64>())];
+        let (&low, &high) = start.first_chunk().zip(start.last_chunk())?;
+        let word = u64::from(u32::from_le_bytes(low)) | u64::from(u32::from_le_bytes(high)) << (8 * start.len() - 32);
+        // With the ones of all hours in these bits, there are too few zeros between them for any hour to be clipped.
+        if (word % (1 << (HOURS as u32 + UNARY_MAX - 1))).count_ones() < HOURS as u32 {
+            return None;
+        }
+        let (mut zeros, mut records) = (!word, 0);
+        while let hour @ ..HOURS = zeros.trailing_zeros() as usize - records {
+            visit(hour);
+            (zeros, records) = (zeros & (zeros - 1), records + 1);
+        }
+        Some(Self::with_sums([0; HOURS], bytes.get((HOURS + records).div_ceil(8)..).unwrap_or_default()))
+    }
+
+    #[inline(always)]
+    fn with_sums(records_by_hour: [u32; HOURS], mut bytes: &[u8]) -> Self {
         let nibbles = u64::from(varint::take_byte(&mut bytes));
         let mut next = || varint::take(&mut bytes);
         let mut with_rest = |count: u64| if count == NIBBLE_MAX { count.saturating_add(next()) } else { count };

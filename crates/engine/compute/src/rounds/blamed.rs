@@ -3,10 +3,10 @@
 use std::hash::Hasher;
 use std::mem::ManuallyDrop;
 
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
-    ActivityParts, ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals,
-    TriangleLimit, TriangleProgram, Vertex, VertexContext, Vote,
+    ActivityDigest, ActivityParts, ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row,
+    Schema, Totals, TriangleLimit, TriangleProgram, Vertex, VertexContext, Vote,
 };
 use tidewater_protocol::containment::{blame, discard};
 
@@ -67,6 +67,7 @@ impl<P: Program> Program for Blamed<P> {
         fn triangle_limit(&self) -> TriangleLimit;
         fn reads_votes(&self) -> bool;
         fn activity_parts(&self) -> ActivityParts;
+        fn digest_activity(&self, activity: Activity<'_>) -> Option<ActivityDigest>, after note_progress;
         fn reads_shared_handsets(&self) -> bool;
         fn is_suspect(&self, value: P::Value) -> bool;
         fn looks_alike(&self, one: P::Value, other: P::Value) -> bool;

@@ -55,9 +55,22 @@ impl Calling {
             ..Self::default()
         };
         let mut callees = [None; Window::TICKS];
-        for (day, bucket) in lasting.buckets() {
+        for day in 0..Window::TICKS {
+            let (mut records, mut last_hour, mut run) = (0, HOURS, 0);
+            let add_record = |hour: usize| {
+                calling.records_by_hour[hour] += 1;
+                calling.active_hours += u64::from(hour != last_hour);
+                run = 1 + run * u64::from(hour == last_hour);
+                calling.busiest_hour = calling.busiest_hour.max(run);
+                (records, last_hour) = (records + 1, hour);
+            };
+            let Some((bucket, is_visited)) = lasting.visit_bucket(day, add_record) else { continue };
             calling.span_days = day as u64 + 1;
-            calling.add(&bucket);
+            calling.busiest_day = calling.busiest_day.max(records);
+            calling.add_sums(&bucket);
+            if !is_visited {
+                calling.add_hours(&bucket);
+            }
             if bucket.international_calls > 0 {
                 let (_, callee) = bucket.longest_international;
                 calling.add_abroad(&bucket, costly.cover(callee));
@@ -121,20 +134,25 @@ impl Calling {
     }
 
     #[inline]
-    fn add(&mut self, bucket: &Bucket) {
-        for (sum, records) in self.records_by_hour.iter_mut().zip(bucket.records_by_hour) {
-            *sum += u64::from(records);
-        }
+    fn add_sums(&mut self, bucket: &Bucket) {
         self.texts += bucket.texts;
         self.unanswered += bucket.unanswered;
         self.short_calls += bucket.short_calls;
         self.seconds += bucket.seconds;
         self.days += 1;
+    }
+
+    #[inline]
+    fn add_hours(&mut self, bucket: &Bucket) {
+        for (sum, records) in self.records_by_hour.iter_mut().zip(bucket.records_by_hour) {
+            *sum += u64::from(records);
+        }
         self.busiest_day = self.busiest_day.max(bucket.records());
         self.busiest_hour = self.busiest_hour.max(bucket.records_by_hour.into_iter().fold(0, u32::max).into());
         self.active_hours += u64::from(bucket.records_by_hour.iter().map(|&it| u32::from(it > 0)).sum::<u32>());
     }
 
+    #[inline(always)]
     fn add_abroad(&mut self, bucket: &Bucket, is_costly: bool) {
         self.abroad_calls += bucket.international_calls;
         self.abroad_seconds += bucket.international_seconds;
