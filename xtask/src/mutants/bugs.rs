@@ -7,7 +7,7 @@ pub const BUGS: &[Bug] = &[
         name: "A message goes to a vertex's old owner",
         caught_in: "calm",
         file: "crates/engine/compute/src/migrate/mod.rs",
-        find: "audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));",
+        find: "partition.for_each_neighbour(slot, |other, _| audience.extend(partition.owner_of_neighbour(other)));",
         replace: "",
     },
     Bug {

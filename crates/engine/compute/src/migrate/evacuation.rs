@@ -1,14 +1,19 @@
 //! Emptying the workers that are draining, whatever the placement policy is.
 //!
-//! Compaction has put neighbours in neighbouring slots, so a draining worker gives up its slots in order, and each
-//! worker that stays gets one run of them. Communities stay together, and the policy mends the rest afterwards.
+//! A draining worker gives up one community after another, and each worker that stays gets one run of them. The policy
+//! mends the rest afterwards.
+
+mod order;
 
 use std::collections::VecDeque;
 
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::Slot;
 use tidewater_model::Rank;
 use tidewater_placement::{LoadReport, MigrationStep, STEP_LOAD};
 use tidewater_protocol::epoch::Epoch;
+
+use self::order::LeavingOrder;
+use super::MovableGraph;
 
 /// One draining worker's progress.
 #[derive(Default)]
@@ -17,7 +22,7 @@ pub(super) struct Evacuation {
     quotas: VecDeque<(Rank, u64)>,
     /// The ranks that were staying when those were set.
     staying: Vec<Rank>,
-    next_slot: Slot,
+    order: LeavingOrder,
 }
 
 impl Evacuation {
@@ -34,43 +39,44 @@ impl Evacuation {
     }
 
     pub(super) fn forget_slots(&mut self) {
-        self.next_slot = 0;
+        self.order = LeavingOrder::default();
     }
 
     /// One step's moves, in the order of their slots. There are none only if the worker is empty.
-    pub(super) fn step(&mut self, partition: &Partition, epoch: &Epoch, step: MigrationStep<'_>) -> Vec<(Slot, Rank)> {
+    pub(super) fn step(
+        &mut self,
+        partition: &impl MovableGraph,
+        epoch: &Epoch,
+        step: MigrationStep<'_>,
+    ) -> Vec<(Slot, Rank)> {
         if self.quotas.is_empty() {
             self.quotas = quotas(epoch, step.rank, step.loads);
         }
         // A worker that stays takes in no more than one step's load either.
         let senders_each = epoch.term.draining.len().div_ceil(epoch.staying_ranks().count());
         let mut allowance = step.load_allowance.min((STEP_LOAD as f32 * step.effort) as u64 / senders_each as u64);
-        // New vertices may have taken slots that had been passed.
-        let index = partition.index();
-        let first = self.next_slot;
-        let slots = index.slots_from(first).chain(index.slots_from(0).take_while(|&slot| slot < first));
         let mut moves = Vec::new();
-        for slot in slots.filter(|&slot| partition.owns(slot)).take(partition.counts().owned_slots as usize) {
+        for slot in self.order.step(partition) {
             let load = partition.load(slot);
-            moves.push((slot, self.take_quota(load)));
-            self.next_slot = slot + 1;
+            moves.push((slot, take_quota(&mut self.quotas, load)));
             allowance = allowance.saturating_sub(load);
             if allowance == 0 {
                 break;
             }
         }
+        self.order.forget(moves.iter().map(|&(slot, _)| slot));
         moves.sort_unstable();
         moves
     }
+}
 
-    fn take_quota(&mut self, load: u64) -> Rank {
-        if self.quotas.len() > 1 {
-            self.quotas.pop_front_if(|(_, left)| *left == 0);
-        }
-        let (rank, left) = &mut self.quotas[0];
-        *left = left.saturating_sub(load);
-        *rank
+fn take_quota(quotas: &mut VecDeque<(Rank, u64)>, load: u64) -> Rank {
+    if quotas.len() > 1 {
+        quotas.pop_front_if(|(_, left)| *left == 0);
     }
+    let (rank, left) = &mut quotas[0];
+    *left = left.saturating_sub(load);
+    *rank
 }
 
 /// The draining workers' loads are laid end to end, and so is what each staying worker lacks of an even share. A worker's

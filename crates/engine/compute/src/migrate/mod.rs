@@ -5,21 +5,22 @@
 //! both ends of an edge move at once.
 
 mod evacuation;
+mod movable;
 mod rebuild;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Place, Slot, VertexRef};
+use tidewater_graph::{Place, Slot, VertexRef};
 use tidewater_model::Rank;
-use tidewater_placement::{MigrationStep, Offer, Policy, Request, Signal};
+use tidewater_placement::{LocalGraph, MigrationStep, Offer, Policy, Request, Signal};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 
 use self::evacuation::Evacuation;
+pub use self::movable::{Movable, MovableGraph};
 pub use self::rebuild::LastPlan;
 use self::rebuild::Rebuilder;
 use crate::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use crate::rounds::Programs;
 use crate::shard::Shard;
 
 /// Carries out what a placement policy decides.
@@ -56,7 +57,7 @@ use crate::shard::Shard;
 ///     shard.apply_changes(&mut peers, (0..12).map(Change::Flag)).await?;
 ///     shard.commit();
 ///
-///     let mut migrator = Migrator::new(Box::new(AllToWorkerZero));
+///     let mut migrator = Migrator::<Shard>::new(Box::new(AllToWorkerZero));
 ///     let step = MigrationStep { rank: peers.rank(), loads: &[], load_allowance: 100, effort: 1.0 };
 ///     migrator.step(&mut peers, &mut shard, &mut Programs::default(), step).await?;
 ///     Ok(shard.partition().counts().vertices)
@@ -64,8 +65,8 @@ use crate::shard::Shard;
 /// assert_eq!(owned, [12, 0, 0]);
 /// # Ok::<(), tidewater_protocol::error::EpochError>(())
 /// ```
-pub struct Migrator {
-    policy: Box<dyn Policy<Partition>>,
+pub struct Migrator<S: Movable = Shard> {
+    policy: Box<dyn Policy<S::Graph>>,
     rebuilder: Rebuilder,
     /// Set on every worker while any is draining. The policy rests meanwhile.
     evacuation: Option<Evacuation>,
@@ -130,9 +131,9 @@ impl Aggregate for Grants {
     const TAG: [u8; 4] = *b"grnt";
 }
 
-impl Migrator {
+impl<S: Movable> Migrator<S> {
     /// Every worker must have the same kind of policy.
-    pub fn new(policy: Box<dyn Policy<Partition>>) -> Self {
+    pub fn new(policy: Box<dyn Policy<S::Graph>>) -> Self {
         Self {
             policy,
             rebuilder: Rebuilder::default(),
@@ -150,7 +151,7 @@ impl Migrator {
 
     /// Follows a change of term, with a new policy if workers have joined or left. A plan is dropped, since each home
     /// has a part of it.
-    pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<Partition>>) {
+    pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<S::Graph>>) {
         self.rebuilder.abandon();
         if epoch.term.has_new_members() {
             self.policy = make_policy();
@@ -169,7 +170,7 @@ impl Migrator {
 
     /// Forgets the moves since then, and starts again with a new policy and no plan. Workers may have stopped at different
     /// points of a step, so every one must do it.
-    pub fn undo(&mut self, policy: Box<dyn Policy<Partition>>) {
+    pub fn undo(&mut self, policy: Box<dyn Policy<S::Graph>>) {
         self.departures = self.settled_departures;
         self.policy = policy;
         self.rebuilder.restart();
@@ -222,11 +223,11 @@ impl Migrator {
     }
 
     /// Tells the policy where to look: at the vertices that updates have `changed`, and around the last step's moves.
-    pub fn notice(&mut self, shard: &Shard, mut changed: Vec<Slot>, last: Migration) {
+    pub fn notice(&mut self, shard: &S, mut changed: Vec<Slot>, last: Migration) {
         if !self.is_policy_in_charge() {
             return;
         }
-        let partition = shard.partition();
+        let partition = shard.graph();
         changed.extend(last.neighbours_of_moved.into_iter().chain(last.arrived).filter(|&slot| partition.owns(slot)));
         self.policy.notice(partition, &changed);
     }
@@ -245,13 +246,13 @@ impl Migrator {
     pub async fn step(
         &mut self,
         peers: &mut Peers,
-        shard: &mut Shard,
-        programs: &mut Programs,
+        shard: &mut S,
+        programs: &mut S::Programs,
         step: MigrationStep<'_>,
     ) -> Result<Migration, EpochError> {
         let moves = if let Some(evacuation) = &mut self.evacuation {
             self.state = State::Migrating;
-            let Some(moves) = evacuate(evacuation, peers, shard.partition(), step).await? else {
+            let Some(moves) = evacuate(evacuation, peers, shard.graph(), step).await? else {
                 return Ok(Migration::default());
             };
             Some(moves)
@@ -265,7 +266,7 @@ impl Migrator {
             if self.is_settled() {
                 return Ok(Migration { is_at_work: !was_settled, ..Migration::default() });
             }
-            self.negotiate(peers, shard.partition(), step).await?
+            self.negotiate(peers, shard.graph(), step).await?
         };
         let Some(moves) = moves else {
             return Ok(Migration { is_at_work: true, ..Migration::default() });
@@ -276,10 +277,10 @@ impl Migrator {
         let moved = announce(peers, shard, &departing, &moves).await?;
         if self.policy.is_noticing() && self.is_policy_in_charge() {
             for slot in moved {
-                shard.partition().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
+                shard.graph().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
             }
         }
-        let arrived = transfer(peers, shard, programs, &departing).await?;
+        let arrived = shard.transfer(peers, programs, &departing).await?;
         self.departures += departing.len() as u64;
         Ok(Migration { is_at_work: true, has_moved: true, arrived, neighbours_of_moved })
     }
@@ -292,7 +293,7 @@ impl Migrator {
     async fn negotiate(
         &mut self,
         peers: &mut Peers,
-        partition: &Partition,
+        partition: &S::Graph,
         step: MigrationStep<'_>,
     ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
         let mut offers = self.policy.offer(partition, step);
@@ -330,7 +331,7 @@ impl Migrator {
 async fn evacuate(
     evacuation: &mut Evacuation,
     peers: &mut Peers,
-    partition: &Partition,
+    partition: &impl MovableGraph,
     step: MigrationStep<'_>,
 ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
     let epoch = peers.epoch();
@@ -344,54 +345,37 @@ async fn evacuate(
 /// mirrors here whose places have changed.
 async fn announce(
     peers: &mut Peers,
-    shard: &mut Shard,
+    shard: &mut impl Movable,
     departing: &[Slot],
     moves: &[(Slot, Rank)],
 ) -> Result<Vec<Slot>, EpochError> {
-    let (partition, mut buffers, mut audience) = (shard.partition(), SendBuffers::default(), Vec::new());
-    for (slot, &(_, to)) in partition.prefetching(departing, |slot| partition.prefetch_place(slot)).zip(moves) {
+    let (partition, mut buffers, mut audience) = (shard.graph(), SendBuffers::default(), Vec::new());
+    for (slot, &(_, to)) in partition.prefetching(departing).zip(moves) {
         assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
-        let vertex = VertexRef { id: partition.id(slot), place: Place::new(to, partition.place(slot).is_hub()) };
+        let vertex = VertexRef { id: partition.id(slot), place: Place::new(to, partition.is_hub(slot)) };
         audience.extend([partition.rank(), peers.homes().of(vertex.id)]);
-        audience.extend(partition.neighbours(slot).map(|(other, _)| partition.place(other).owner()));
+        partition.for_each_neighbour(slot, |other, _| audience.extend(partition.owner_of_neighbour(other)));
         audience.sort_unstable();
         audience.dedup();
         audience.drain(..).for_each(|rank| buffers.write(rank, &vertex));
     }
     let inbox = peers.exchange(Outbox::of(Channel::Moves, buffers)).await?;
     let moved = shard.absorb_places(Channel::Moves, &inbox)?;
-    if moves.iter().any(|&(slot, to)| shard.partition().place(slot).owner() != to) {
+    if moves.iter().any(|&(slot, to)| shard.graph().owner(slot) != Some(to)) {
         return Err(EpochError::Inconsistent("a vertex was announced to go where it was not sent"));
     }
     Ok(moved)
 }
 
-/// Sends the departing vertices with their programs' state, and returns the slots of those that arrive.
-async fn transfer(
-    peers: &mut Peers,
-    shard: &mut Shard,
-    programs: &mut Programs,
-    departing: &[Slot],
-) -> Result<Vec<Slot>, EpochError> {
-    let mut outbox = Outbox::default();
-    programs.pack(departing, shard.partition(), &mut outbox);
-    shard.send_vertices(departing, &mut outbox);
-    let inbox = peers.exchange(outbox).await?;
-
-    let arrived = shard.receive_vertices(&inbox)?;
-    programs.unpack(shard.partition(), &inbox)?;
-    // Mirrors that only the departed needed must go now: their workers no longer send them anything.
-    shard.commit();
-    Ok(arrived)
-}
-
 #[cfg(test)]
 mod tests {
+    use tidewater_graph::Partition;
     use tidewater_placement::LoadReport;
     use tidewater_protocol::settings::Settings;
 
     use super::*;
     use crate::exchange::in_memory;
+    use crate::rounds::Programs;
     use crate::shard::Checksums;
     use crate::shard::fixtures::{cycle, reports};
 

@@ -16,14 +16,14 @@ use parking_lot::Mutex;
 use tidewater_graph::Slot;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::partitioner::Hints;
-use tidewater_placement::{LoadReport, MigrationStep, STEP_LOAD, Strategy};
+use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, STEP_LOAD, Strategy};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::PLAN_PERCENT;
 use tidewater_protocol::results::Summary;
 
+use super::{Movable, MovableGraph};
 use crate::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use crate::planning::{Edges, Work};
-use crate::shard::Shard;
 
 /// A plan is made if the cut is over this share of what hash placement gives.
 const UNPLACED_SHARE: f64 = 0.5;
@@ -147,7 +147,7 @@ impl Rebuilder {
     pub(super) async fn step(
         &mut self,
         peers: &mut Peers,
-        shard: &mut Shard,
+        shard: &mut impl Movable,
         step: MigrationStep<'_>,
     ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
         let runtime = peers.host().runtime.clone();
@@ -158,7 +158,7 @@ impl Rebuilder {
             Stage::Reading { mut edges, mut next_slot } => loop {
                 edges.add(peers, read_edges(shard, &mut next_slot)).await?;
                 let mut outbox = Outbox::default();
-                let is_unfinished = next_slot < shard.partition().index().slot_count();
+                let is_unfinished = next_slot < shard.graph().slot_count();
                 let objects = self.last_plan.0.lock().is_some_and(|forecast| forecast.rules_out_plan(step));
                 outbox.add(Progress {
                     unfinished: is_unfinished.into(),
@@ -213,22 +213,21 @@ fn total(step: MigrationStep<'_>, figure: fn(&LoadReport) -> u64) -> u64 {
 }
 
 /// Some of the edges that start on this worker, from one slot onwards.
-fn read_edges(shard: &Shard, next_slot: &mut Slot) -> Vec<(VertexId, VertexId)> {
-    let partition = shard.partition();
+fn read_edges(shard: &impl Movable, next_slot: &mut Slot) -> Vec<(VertexId, VertexId)> {
+    let partition = shard.graph();
     let mut edges = Vec::new();
-    while edges.len() < READ_EDGES && *next_slot < partition.index().slot_count() {
+    while edges.len() < READ_EDGES && *next_slot < partition.slot_count() {
         let slot = *next_slot;
         *next_slot += 1;
-        if partition.index().is_used(slot) && partition.owns(slot) {
-            let callees = partition.neighbours(slot).filter(|(_, weights)| weights.made > 0);
-            edges.extend(callees.map(|(callee, _)| (partition.id(slot), partition.id(callee))));
+        if partition.owns(slot) {
+            partition.for_each_callee(slot, |callee| edges.push((partition.id(slot), partition.id(callee))));
         }
     }
     edges
 }
 
 /// Tells the owners of these vertices, whose home is here, where to send them.
-fn order_moves(shard: &Shard, vertices: impl Iterator<Item = (VertexId, Rank)>) -> Outbox {
+fn order_moves(shard: &impl Movable, vertices: impl Iterator<Item = (VertexId, Rank)>) -> Outbox {
     let mut orders = SendBuffers::default();
     for (id, to) in vertices {
         if let Some(owner) = shard.owner_of(id).filter(|&owner| owner != to) {
@@ -240,14 +239,14 @@ fn order_moves(shard: &Shard, vertices: impl Iterator<Item = (VertexId, Rank)>) 
 
 fn own_moves(
     peers: &Peers,
-    shard: &Shard,
+    shard: &impl Movable,
     orders: impl Iterator<Item = Result<(VertexId, Rank), EpochError>>,
 ) -> Result<Vec<(Slot, Rank)>, EpochError> {
-    let partition = shard.partition();
+    let partition = shard.graph();
     let mut moves = Vec::new();
     for order in orders {
         let (id, to) = order?;
-        let slot = partition.index().slot(id).filter(|&slot| partition.owns(slot));
+        let slot = partition.slot_of(id).filter(|&slot| partition.owns(slot));
         match slot {
             Some(slot) if peers.epoch().has_rank(to) && to != peers.rank() => moves.push((slot, to)),
             _ => return Err(EpochError::Inconsistent("a home ordered a move that cannot be made")),

@@ -10,6 +10,7 @@ use crate::migrate::Migrator;
 use crate::planning::tests::towns;
 use crate::rounds::Programs;
 use crate::shard::Checksums;
+use crate::shard::Shard;
 use crate::shard::fixtures::{insert, reports};
 
 const WORKERS: usize = 4;
