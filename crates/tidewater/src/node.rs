@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site::SiteError;
 use tidewater_command::fatal::{Fatal, fatal};
-use tidewater_host::{Address, Host, LogError, MemoryWitnessDisk};
+use tidewater_host::{Address, Host, Lanes, LogError, MemoryWitnessDisk};
 use tidewater_protocol::site::Site;
 use tidewater_settings::{Endpoint, Security, Settings, required};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
@@ -24,11 +24,16 @@ pub const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A node's world, on the current tokio runtime. Only workers have a `disk` for their cache.
 pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
+    host_with_lanes(settings, disk, Lanes::in_turn(1))
+}
+
+/// The same for a worker, which may compute on several threads.
+pub fn host_with_lanes(settings: &Settings, disk: Option<&Path>, lanes: Lanes) -> Result<Host> {
     let io = Handle::current();
     let log = required(&settings.cluster.log, "cluster", "log")?;
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
-        runtime: Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?),
+        runtime: Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?.with_lanes(lanes)),
         network: Arc::new(TcpNetwork::new(identity(settings)?)),
         updates: open_log(log, "updates", &io)?,
         control: open_log(log, "control", &io)?,

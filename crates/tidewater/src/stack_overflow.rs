@@ -4,14 +4,14 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
 use std::{io, mem, ptr};
 
 use libc::{c_int, c_void, siginfo_t};
 use tidewater_compute::rounds::watch::running_program;
 
-/// The size of the computing thread's stack.
+/// The size of each computing thread's stack.
 pub const STACK_BYTES: usize = 8 << 20;
 /// A fault this near to the stack's end is an overflow.
 const GUARD_BYTES: usize = 1 << 20;
@@ -19,6 +19,7 @@ const GUARD_BYTES: usize = 1 << 20;
 const LIFE_SECONDS: u32 = 30;
 
 static HAS_HAPPENED: AtomicBool = AtomicBool::new(false);
+static INSTALLING: Mutex<()> = Mutex::new(());
 static USUAL_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
 thread_local! {
@@ -29,7 +30,7 @@ pub fn has_happened() -> bool {
     HAS_HAPPENED.load(Ordering::Relaxed)
 }
 
-/// Call it first on the one thread that runs programs, whose stack has [`STACK_BYTES`].
+/// Call it first on each thread that runs programs, whose stack has [`STACK_BYTES`].
 pub fn catch_on_this_thread() -> io::Result<()> {
     // SAFETY: all zeros are a valid `sigaction`.
     let [mut action, mut usual]: [libc::sigaction; 2] = unsafe { mem::zeroed() };
@@ -37,6 +38,8 @@ pub fn catch_on_this_thread() -> io::Result<()> {
     action.sa_sigaction = on_fault as *const () as usize;
     // Rust gives each of its threads a second stack for signals.
     action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+    // Only the first caller finds the usual action.
+    let _turn = INSTALLING.lock();
     // SAFETY: both pointers are valid, and the handler does only what a signal handler may.
     if unsafe { libc::sigaction(libc::SIGSEGV, &action, &mut usual) } != 0 {
         return Err(io::Error::last_os_error());

@@ -885,7 +885,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Homes are not told who has adopted a vertex",
         caught_in: "repaired-losses",
-        file: "crates/engine/worker/src/superstep/repair.rs",
+        file: "crates/engine/compute/src/cores/paged.rs",
         find: "Migration { arrived: adoption.adopted, ..Migration::default() }",
         replace: "Migration::default()",
     },

@@ -5,8 +5,8 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod lanes;
 mod disk;
+mod lanes;
 mod log;
 mod memory;
 mod network;
@@ -19,8 +19,8 @@ mod witness;
 
 use std::sync::Arc;
 
-pub use lanes::{LANES_MAX, LaneRunner, Lanes, Mail, Post};
 pub use disk::{Disk, DiskError};
+pub use lanes::{LANES_MAX, LaneRunner, Lanes, Mail, Post};
 pub use log::{Entry, Log, LogControllers, LogCopies, LogError, LogReader, RECORD_BYTES_MAX};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};

@@ -7,10 +7,13 @@
 //! | Publish | [`publish::Publisher`] |
 //! | Migrate | [`migrate::Migrator`] |
 //!
+//! A [`cores::Core`] puts the shard, the programs and the migrator together, and [`lanes`] has a second set of them.
+//!
 //! This crate knows neither the logs nor the store. The worker feeds it, and puts the phases in order.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod cores;
 pub mod exchange;
 pub mod lanes;
 mod limits;

@@ -107,3 +107,7 @@ pub(crate) mod shard_staging {
     /// So many take a fifth of what the graph will, which is free until its values are computed.
     pub(crate) const ENDS_PER_VERTEX_MAX: usize = 4;
 }
+
+pub(crate) mod scrubber {
+    pub(crate) const PAUSE: std::time::Duration = std::time::Duration::from_secs(2);
+}

@@ -20,7 +20,6 @@ mod recovery;
 mod release_0_1;
 mod report;
 mod scans;
-mod scrubber;
 mod service;
 mod status;
 mod store_proxy;
@@ -39,15 +38,15 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
 use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
+use tidewater_compute::cores::CoreMaker;
+pub use tidewater_compute::cores::{CoreKind, PolicyMaker};
 use tidewater_compute::exchange::{Mailbox, Peers};
 use tidewater_compute::migrate::LastPlan;
 use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::{Pins, ResultVersions};
 use tidewater_graph::Partition;
 use tidewater_host::{Address, Host, Service, Store, Task, race};
-use tidewater_model::Superstep;
-use tidewater_model::{Position, Rank};
-use tidewater_placement::Policy;
+use tidewater_model::{Position, Superstep};
 use tidewater_protocol::containment::contain_async;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
@@ -62,9 +61,6 @@ use crate::service::WorkerService;
 use crate::status::EpochStatus;
 use crate::store_proxy::StoreProxy;
 use crate::superstep::Driver;
-
-/// Makes a worker's placement policy, given its rank and a seed.
-pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
 
 /// Is shown a worker's partition, and the pieces that it holds of others, after each superstep.
 pub type PieceInspector = Arc<dyn Fn(&Peers, Superstep, &Partition, &Protector) + Send + Sync>;
@@ -87,6 +83,8 @@ pub struct WorkerConfig {
     /// Tells its code from any other. Workers share an epoch only if they have the same, since two builds may compute
     /// different things under one program's name, and together they would give the results of neither.
     pub build: u64,
+    /// What it computes with. Another core counts as another build.
+    pub core: CoreKind,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
     /// For a simulator. A worker that has one also checks each undo against a digest.
@@ -94,12 +92,9 @@ pub struct WorkerConfig {
 }
 
 impl WorkerConfig {
-    fn make_policy(&self, peers: &Peers) -> Box<dyn Policy<Partition>> {
-        let (rank, epoch) = (peers.rank(), peers.epoch());
-        match &self.policy {
-            Some(make) => make(rank, epoch.nonce),
-            None => epoch.settings.placement.policy(rank, epoch.nonce),
-        }
+    /// What coordinators are told of its code.
+    fn build_and_core(&self) -> u64 {
+        self.build ^ self.core as u64
     }
 }
 
@@ -136,6 +131,7 @@ pub struct WorkerVitals {
 ///     memory_limit: None,
 ///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
 ///     build: 0,
+///     core: Default::default(),
 ///     policy: None,
 ///     piece_inspector: None,
 /// };
@@ -167,7 +163,7 @@ struct WorkerState {
     leader_requests: Arc<LeaderRequests>,
     versions: Arc<ResultVersions>,
     pins: Arc<Pins>,
-    last_plan: LastPlan,
+    cores: CoreMaker,
     /// From the end of one epoch until the next begins.
     kept_graph: Mutex<Option<Box<KeptGraph>>>,
 }
@@ -184,7 +180,12 @@ impl Worker {
             mailbox: Arc::default(),
             leader_requests: Arc::default(),
             versions: Arc::default(),
-            last_plan: LastPlan::default(),
+            cores: CoreMaker {
+                kind: config.core,
+                catalog: config.catalog.clone(),
+                policy: config.policy.clone(),
+                last_plan: LastPlan::default(),
+            },
             kept_graph: Mutex::default(),
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },

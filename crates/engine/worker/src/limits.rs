@@ -225,12 +225,6 @@ pub(crate) mod scans {
     pub(crate) const OPEN_PAGES_MAX: usize = 2;
 }
 
-pub(crate) mod scrubber {
-    use super::Duration;
-
-    pub(crate) const PAUSE: Duration = Duration::from_secs(2);
-}
-
 pub(crate) mod service {
     use super::Duration;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
+use tidewater_compute::cores::{Core, CoreMaker, PagedCore};
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
-use tidewater_compute::shard::Shard;
 use tidewater_host::Host;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -24,7 +24,7 @@ use crate::timing::PhaseTimer;
 
 /// What the first superstep starts from.
 pub(crate) struct Recovered {
-    pub shard: Shard,
+    pub core: Box<dyn Core>,
     /// Only on worker 0.
     pub leader: Option<Leader>,
     /// Only if a newer checkpoint was passed over for want of the store.
@@ -67,6 +67,7 @@ async fn is_log_whole(peers: &mut Peers) -> Result<bool, EpochError> {
 /// to hear whether the others could read theirs, and the leader starts on the log.
 pub(crate) async fn recover(
     peers: &mut Peers,
+    cores: &CoreMaker,
     control: ControlState,
     kept_graph: Option<Box<KeptGraph>>,
     requests: &Arc<LeaderRequests>,
@@ -74,25 +75,26 @@ pub(crate) async fn recover(
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
     let kept = control.checkpoints_to_load(epoch.replica);
     let (loader, mut timer) = (Loader::new(&host, peers.memory()), PhaseTimer::start(&host.runtime));
-    let start = |peers: &Peers, shard: Shard, sequencer| {
-        let edges = shard.partition().counts().edges_out * peers.size() as u64;
+    let start = |peers: &Peers, core: Box<dyn Core>, sequencer| {
+        let edges = core.counts().edges_out * peers.size() as u64;
         let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));
-        (shard, leader)
+        (core, leader)
     };
     if let Some(Resumed { shard, point, sequencer }) = KeptGraph::resume(kept_graph, peers).await? {
-        let (mut shard, mut leader) = start(peers, shard, sequencer.unwrap_or_default());
-        shard.build_directory(peers).await?;
+        let (mut core, mut leader) =
+            start(peers, Box::new(PagedCore::new(cores, peers, shard)), sequencer.unwrap_or_default());
+        core.build_directory(peers).await?;
         if let Some(leader) = &mut leader {
             leader.pass_over(point.cutoff, point.log_checksum).await?;
         }
         tracing::info!(name: "graphs kept", cutoff = point.cutoff, took = ?timer.elapsed(), "kept the graph for other programs");
-        return Ok(Recovered { shard, leader, fallback: None });
+        return Ok(Recovered { core, leader, fallback: None });
     }
 
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
     let (mut checkpoints, mut has_store_failed) = (kept.clone(), false);
-    let (cutoff, (mut shard, leader)) = loop {
+    let (cutoff, (mut core, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
             // Once the log has been trimmed, nothing else can stand in for the store, so they are all tried again.
             if has_store_failed && !is_log_whole(peers).await? {
@@ -100,11 +102,11 @@ pub(crate) async fn recover(
                 loader.renew_patience();
                 continue;
             }
-            break (0, start(peers, Shard::empty(peers), Sequencer::default()));
+            break (0, start(peers, cores.empty(peers)?, Sequencer::default()));
         };
         let started = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
             Ok(Restored { graph, handover, sequencer }) => {
-                Some((start(peers, Shard::new(peers, graph), sequencer), handover))
+                Some((start(peers, cores.open(peers, graph)?, sequencer), handover))
             }
             // An older checkpoint and a longer replay would take no less.
             Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),
@@ -123,12 +125,12 @@ pub(crate) async fn recover(
         let failures: LoadFailures = peers.exchange(outbox).await?.sum();
         timer.end("agree");
 
-        if let (0, Some(((mut shard, leader), handover))) = (failures.all, started) {
+        if let (0, Some(((mut core, leader), handover))) = (failures.all, started) {
             if let Some(handover) = handover {
-                handover.carry_out(peers, &mut shard).await?;
+                handover.carry_out(peers, core.graph()).await?;
                 timer.end("handover");
             }
-            break (checkpoint.cutoff, (shard, leader));
+            break (checkpoint.cutoff, (core, leader));
         }
         has_store_failed |= failures.awaiting_store > 0;
         if failures.awaiting_store == failures.all {
@@ -137,10 +139,10 @@ pub(crate) async fn recover(
     };
     let fallback = passed_over.map(|(newer_cutoff, awaited)| Fallback::begin(&host, cutoff, newer_cutoff, awaited));
 
-    shard.build_directory(peers).await?;
+    core.build_directory(peers).await?;
     timer.end("directory");
-    timer.log_loading(shard.partition().counts().vertices);
-    Ok(Recovered { shard, leader, fallback })
+    timer.log_loading(core.counts().vertices);
+    Ok(Recovered { core, leader, fallback })
 }
 
 /// False if the control log does not say in time. Only a leader needs the logs, and peers are waiting for this worker.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_compute::cores::Holding;
 use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::protect::Protection;
 use tidewater_compute::shard::{Checksums, CompactionVotes};
-use tidewater_graph::Partition;
 use tidewater_placement::LoadReport;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -39,26 +39,18 @@ impl Reporter {
     }
 
     /// The report goes to every worker, since placement needs each one's load. The rest is only summed.
-    pub(crate) fn report(
-        &self,
-        peers: &Peers,
-        load: LoadReport,
-        partition: &Partition,
-        (program_slot_bytes, piece_bytes): (u64, u64),
-        waited_as_leader: Duration,
-        outbox: &mut Outbox,
-    ) {
+    pub(crate) fn report(&self, peers: &Peers, holding: Holding, waited_as_leader: Duration, outbox: &mut Outbox) {
         let runtime = &peers.host().runtime;
         let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
-        let mut by_token = Vec::from_iter(partition.marks_by_token());
+        let Holding { load, marks, marks_by_token: mut by_token, program_slot_bytes, piece_bytes } = holding;
         by_token.sort_by_key(|&(_, count)| count);
         let report = WorkerReport {
             share: load,
             resident_mebibytes: runtime.resident_bytes() >> 20,
             piece_mebibytes: piece_bytes >> 20,
             limit_mebibytes: memory_limit.map(|limit| limit >> 20),
-            marks: partition.mark_count() + partition.long_notes(),
+            marks,
             busy_milliseconds: busy.as_millis() as u64,
             most_marks: std::array::from_fn(|_| by_token.pop().unwrap_or_default()),
             program_slot_bytes,

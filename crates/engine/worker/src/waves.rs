@@ -1,8 +1,8 @@
 //! The first phase of a superstep: taking the leader's waves of updates, up to the one that brings the plan.
 
+use tidewater_compute::cores::Core;
 use tidewater_compute::exchange::{Channel, Inbox, Outbox, Peers};
 use tidewater_compute::planning::Edges;
-use tidewater_compute::shard::Shard;
 use tidewater_placement::partitioner::Hints;
 use tidewater_protocol::error::EpochError;
 
@@ -50,11 +50,11 @@ impl Waves {
         mut received: Received,
         peers: &mut Peers,
         leader: &mut Option<Leader>,
-        shard: &mut Shard,
+        core: &mut dyn Core,
     ) -> Result<SuperstepPlan, EpochError> {
         if received.wave.purpose != Purpose::Apply {
             if let Some(hints) = self.preview(received, peers, leader).await? {
-                shard.begin_placed_import(hints);
+                core.begin_placed_import(hints);
             }
             received = self.next(peers, leader).await?;
         }
@@ -62,11 +62,11 @@ impl Waves {
             let Received { wave, inbox } = received;
             if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
                 let rows = self.chunks.read(peers, &wave).await?;
-                shard.apply(peers, inbox, rows, wave.times).await?;
+                core.apply(peers, inbox, rows, wave.times).await?;
             }
             if let Some(plan) = wave.plan {
                 (self.fallback, self.chunks) = Default::default();
-                shard.end_placed_import()?;
+                core.end_placed_import()?;
                 return Ok(plan);
             }
             received = self.next(peers, leader).await?;

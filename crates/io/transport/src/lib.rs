@@ -1,5 +1,5 @@
 //! The real network and clock: [`Network`](tidewater_host::Network) over TCP, and
-//! [`Runtime`](tidewater_host::Runtime) over tokio.
+//! [`Runtime`](tidewater_host::Runtime) over tokio, with a [`Pool`] of threads for lanes.
 //!
 //! A node opens at most two connections to a peer, one for messages and one for calls, so that a heartbeat or a read
 //! never waits behind a superstep's data. Connections are made on first use and forgotten when they fail. Nothing is
@@ -46,6 +46,7 @@ mod network;
 mod outbox;
 #[cfg_attr(not(target_os = "linux"), path = "polling/unsupported.rs")]
 mod polling;
+mod pool;
 mod runtime;
 mod server;
 mod tls;
@@ -54,6 +55,7 @@ pub use certificates::{Authority, Credentials};
 pub use connection::Identity;
 pub use network::TcpNetwork;
 pub use polling::Receiver;
+pub use pool::Pool;
 pub use runtime::TokioRuntime;
 pub use server::Server;
 pub use tls::{Tls, TlsError};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use tidewater_host::Runtime;
+use tidewater_host::{Lanes, Runtime};
 use tokio::runtime::{Builder, Handle};
 
 /// More than one, so that a long piece of work does not hold up a short one.
@@ -17,6 +17,7 @@ pub struct TokioRuntime {
     io: Handle,
     /// Only its pool of threads is used. The I/O runtime's own pool syncs the log, and must keep its priority.
     background: Option<tokio::runtime::Runtime>,
+    lanes: Lanes,
 }
 
 impl TokioRuntime {
@@ -35,7 +36,18 @@ impl TokioRuntime {
                 start();
             })
             .build()?;
-        Ok(Self { started: Instant::now(), io: Handle::current(), background: Some(background) })
+        Ok(Self {
+            started: Instant::now(),
+            io: Handle::current(),
+            background: Some(background),
+            lanes: Lanes::in_turn(1),
+        })
+    }
+
+    /// The same with these lanes, in place of a single one.
+    pub fn with_lanes(mut self, lanes: Lanes) -> Self {
+        self.lanes = lanes;
+        self
     }
 }
 
@@ -87,6 +99,10 @@ impl Runtime for TokioRuntime {
 
     fn resident_bytes(&self) -> u64 {
         memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64)
+    }
+
+    fn lanes(&self) -> Lanes {
+        self.lanes.clone()
     }
 }
 

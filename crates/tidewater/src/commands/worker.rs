@@ -1,4 +1,4 @@
-//! `tidewater worker`: one thread that computes, and one for everything else.
+//! `tidewater worker`: the threads that compute, and one for everything else.
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -6,15 +6,17 @@ use std::io::Read;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use tidewater_compute::Catalog;
 use tidewater_compute::rounds::watch::watch_this_thread;
+use tidewater_host::Lanes;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
-use tidewater_settings::{self as settings, Settings, required};
-use tidewater_transport::Receiver;
-use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
+use tidewater_settings::{self as settings, Settings, Threads, required};
+use tidewater_transport::{Pool, Receiver};
+use tidewater_worker::{CoreKind, Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
 use crate::monitoring::{self, gauge};
@@ -35,6 +37,7 @@ pub struct Arguments {
 pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
     let settings = common.resolve(Settings { worker, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
+    settings.worker.ensure_threads_are_used()?;
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,
@@ -98,10 +101,11 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         memory_limit: own.memory_limit.as_ref().map(|limit| limit.as_u64()),
         catalog,
         build: own_build().context("cannot read this program's own file")?,
+        core: own.core.unwrap_or_default(),
         policy: None,
         piece_inspector: None,
     };
-    let host = node::host(settings, Some(&dir))?;
+    let host = node::host_with_lanes(settings, Some(&dir), lanes(own)?)?;
     crate::allocator::return_large_blocks_at_once();
     if let Some(limit) = config.memory_limit {
         crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
@@ -129,9 +133,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
     std::thread::Builder::new().name("computing".into()).stack_size(stack_overflow::STACK_BYTES).spawn(move || {
         let _alive = alive;
         watch_this_thread();
-        if let Err(error) = stack_overflow::catch_on_this_thread() {
-            tracing::warn!("a program that overflows its stack will not be switched off: {error}");
-        }
+        guard_stack();
         crate::allocator::use_first_arena();
         match receiver {
             Some(receiver) => receiver.block_on(worker.run()),
@@ -150,6 +152,24 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         why = watchdog => bail!("only a restart frees the computing thread, since {why}"),
         Err(error) = metrics => Err(error),
         () = stop => Ok(()),
+    }
+}
+
+/// A lane for each thread. Unless it is told, a worker shares the cores with the other `processes` of its machine.
+fn lanes(own: &settings::Worker) -> Result<Lanes> {
+    if own.core != Some(CoreKind::Lanes) {
+        return Ok(Lanes::in_turn(1));
+    }
+    let threads = match own.threads {
+        Some(threads) => threads,
+        None => Threads::share_of_cores(own.processes.map_or(1, |count| count.get().into()))?,
+    };
+    Ok(Lanes::new(threads.get(), Arc::new(Pool::new(threads.get(), stack_overflow::STACK_BYTES, guard_stack)?)))
+}
+
+fn guard_stack() {
+    if let Err(error) = stack_overflow::catch_on_this_thread() {
+        tracing::warn!("a program that overflows its stack will not be switched off: {error}");
     }
 }
 

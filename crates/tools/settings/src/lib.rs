@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_command::fatal::fatal;
 use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
-pub use values::{Endpoint, Until, Window};
+pub use values::{Endpoint, Threads, Until, Window, by_name};
 pub use written::Written;
 
 /// A whole settings file.

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_client::BUILT_IN_MODEL;
 use tidewater_compute::Catalog;
+use tidewater_compute::cores::CoreKind;
 use tidewater_placement::Strategy;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{Choices, Configuration};
@@ -19,7 +20,7 @@ use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::Written;
 use super::trimming::{DEFAULT_TRIM_AFTER, TrimAfter};
-use super::values::{Endpoint, Name, Period, Until, Window, by_name};
+use super::values::{Endpoint, Name, Period, Threads, Until, Window, by_name};
 use crate::read_model_file;
 
 /// `[cluster]`: how a node finds the rest.
@@ -228,6 +229,13 @@ pub struct Worker {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
+    /// What it computes with: paged, or lanes, which uses several threads but makes no repairs. Give all of a replica's
+    /// workers the same [default: paged]
+    #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
+    pub core: Option<CoreKind>,
+    /// How many threads it computes on with the core `lanes`, up to 32 [default: its share of the machine's cores]
+    #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
+    pub threads: Option<Threads>,
     /// Take messages from this machine's workers through shared memory. Turn it off to shape or capture them on
     /// loopback [default: true]
     #[arg(long, env = "TIDEWATER_SHARED_MEMORY", value_name = "BOOL")]
@@ -236,6 +244,17 @@ pub struct Worker {
     /// Each takes the next port, for metrics too, and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
     pub processes: Option<NonZero<u16>>,
+}
+
+impl Worker {
+    /// Refuses `threads` that would stand idle.
+    pub fn ensure_threads_are_used(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.core == Some(CoreKind::Lanes) || self.threads.is_none_or(|threads| threads.get() == 1),
+            "the core `paged` computes on one thread; give --core lanes with --threads"
+        );
+        Ok(())
+    }
 }
 
 /// `[coordinator]`

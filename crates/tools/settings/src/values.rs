@@ -4,7 +4,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
-use tidewater_host::Address;
+use serde::{Deserialize, Serialize};
+use tidewater_host::{Address, LANES_MAX};
 use tidewater_model::Time;
 use tidewater_records::TimeFormat;
 
@@ -91,6 +92,40 @@ impl FromStr for Name {
         let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
         let fits = (1..=64).contains(&text.len());
         if plain && fits { Ok(Self) } else { Err(format!("{text:?} is not a name; give 1 to 64 of A-Za-z0-9._-")) }
+    }
+}
+
+/// How many threads a worker computes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "usize")]
+pub struct Threads(usize);
+
+impl Threads {
+    /// An equal share, among so many workers, of the cores that this process may use.
+    pub fn share_of_cores(workers: usize) -> std::io::Result<Self> {
+        Ok(Self((std::thread::available_parallelism()?.get() / workers).clamp(1, LANES_MAX)))
+    }
+
+    /// From 1 to [`LANES_MAX`].
+    pub fn get(self) -> usize {
+        self.0
+    }
+}
+
+impl TryFrom<usize> for Threads {
+    type Error = String;
+
+    fn try_from(count: usize) -> Result<Self, String> {
+        let is_possible = (1..=LANES_MAX).contains(&count);
+        is_possible.then_some(Self(count)).ok_or_else(|| format!("a worker has from 1 to {LANES_MAX} threads"))
+    }
+}
+
+impl FromStr for Threads {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse::<usize>().unwrap_or(0).try_into()
     }
 }
 

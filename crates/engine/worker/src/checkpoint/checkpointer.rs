@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
 use tidewater_cluster::store::mark_key;
+use tidewater_compute::cores::Saveable;
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
-use tidewater_compute::shard::Shard;
-use tidewater_graph::{Graph, Journal};
+use tidewater_graph::Journal;
 use tidewater_host::{Host, Task};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -100,9 +100,14 @@ impl Checkpointer {
     }
 
     /// Starts to save a shard that has been committed, and on the leader the sequencer's state.
-    pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
+    pub fn save(
+        &mut self,
+        barrier: Barrier,
+        shard: &mut dyn Saveable,
+        sequencer: Option<impl Serialize + Send + 'static>,
+    ) {
         // From the graph, since the last base may be from before an import, or not yet encoded.
-        let counts = shard.partition().counts();
+        let counts = shard.counts();
         let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
         let worthwhile_bytes = self.epoch.settings.limits.journal_bytes_min.max(graph_bytes);
         let mut journal = shard.journal().restart(worthwhile_bytes.min(self.memory.journal_bytes_max()));
@@ -111,9 +116,9 @@ impl Checkpointer {
         journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
         let writer = || Writer::new(&self.host, &self.epoch, barrier);
         let base = self.base.as_ref().filter(|_| barrier.base.is_none());
-        self.delta = Some(Upload::of_delta(writer(), shard.partition().rank(), journal, sequencer, base));
+        self.delta = Some(Upload::of_delta(writer(), shard.rank(), journal, sequencer, base));
         if barrier.base.is_some() {
-            self.base = Some(Upload::of_base(writer(), Graph::clone(shard.partition()), counts.seal()));
+            self.base = Some(Upload::of_base(writer(), shard.base(), counts.seal()));
             self.delta_bytes_since_base = 0;
         }
     }
@@ -124,7 +129,7 @@ impl Checkpointer {
     }
 
     /// Adds this worker's share of the [`SaveProgress`].
-    pub fn report(&self, shard: &mut Shard, outbox: &mut Outbox) {
+    pub fn report(&self, shard: &mut dyn Saveable, outbox: &mut Outbox) {
         // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that
         // the first barrier after placement has been built has a base.
         let base_bytes = self.base.as_ref().map_or(0, Upload::encoded_bytes);
@@ -169,7 +174,9 @@ mod tests {
     use std::time::Duration;
 
     use tidewater_compute::exchange::in_memory;
+    use tidewater_compute::shard::Shard;
     use tidewater_compute::shard::fixtures::{cycle, insert};
+    use tidewater_graph::Graph;
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::settings::Settings;
 

@@ -4,8 +4,8 @@
 //! communities stay together. Scattered by a hash, each vertex would bring a mirror for every one of its neighbours.
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_compute::cores::Saveable;
 use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use tidewater_compute::shard::Shard;
 use tidewater_graph::{Graph, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::Homes;
@@ -91,10 +91,10 @@ impl Handover {
     }
 
     /// Tells everyone where the vertices go, and sends them there. Every worker calls this, and `shard` gets its share.
-    pub(crate) async fn carry_out(self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+    pub(crate) async fn carry_out(self, peers: &mut Peers, shard: &mut dyn Saveable) -> Result<(), EpochError> {
         let Self { mut graphs, announcements } = self;
         let inbox = peers.exchange(Outbox::of(Channel::Moves, announcements)).await?;
-        shard.absorb_places(Channel::Moves, &inbox)?;
+        shard.absorb_moves(&inbox)?;
         for graph in &mut graphs {
             for item in inbox.items(Channel::Moves) {
                 let (_, VertexRef { id, place }) = item?;
@@ -122,7 +122,7 @@ impl Handover {
             let mut outbox = Outbox::of(Channel::MigratedEdges, buffers);
             outbox.add(Unfinished((turn + 1 < turns).into()));
             let inbox = peers.exchange(outbox).await?;
-            shard.receive_vertices(&inbox)?;
+            shard.absorb_vertices(&inbox)?;
             if inbox.sum::<Unfinished>().0 == 0 {
                 break;
             }
@@ -137,8 +137,8 @@ mod tests {
     use std::time::Duration;
 
     use tidewater_compute::exchange::in_memory;
-    use tidewater_compute::shard::Checksums;
     use tidewater_compute::shard::fixtures::reports;
+    use tidewater_compute::shard::{Checksums, Shard};
     use tidewater_model::VertexId;
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::epoch::Epoch;

@@ -8,10 +8,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tidewater_compute::exchange::{Channel, Outbox};
-use tidewater_compute::migrate::{Migration, Moves};
+use tidewater_compute::migrate::Moves;
 use tidewater_compute::publish::Published;
-use tidewater_compute::repair::adopt;
-use tidewater_compute::shard::Shard;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -24,6 +22,8 @@ use crate::kept_graph::{KeptGraph, Point};
 use crate::leader::Leader;
 use crate::timing::PhaseTimer;
 use crate::waves::Waves;
+
+const UNRECORDED: EpochError = EpochError::CannotRepair("it was in a full run, or kept no pieces");
 
 /// A superstep that this worker has staged.
 #[derive(Clone)]
@@ -46,8 +46,9 @@ impl Drop for Driver<'_> {
         *self.worker.kept_graph.lock() = self
             .settled
             .as_ref()
-            .map(|settled| KeptGraph {
-                shard: std::mem::replace(&mut self.shard, Shard::empty(self.peers)),
+            .zip(self.core.as_paged())
+            .map(|(settled, core)| KeptGraph {
+                shard: core.take_shard(self.peers),
                 staged: self.staged.as_ref().map(Staged::point),
                 settled: settled.point(),
                 sequencer: self.saved_sequencer.take(),
@@ -58,41 +59,26 @@ impl Drop for Driver<'_> {
 }
 
 impl Driver<'_> {
-    /// Whether the parts are to keep pieces and undo records.
-    pub(super) fn is_repairable(&self) -> bool {
-        self.peers.epoch().keeps_pieces() && self.programs.can_repair()
-    }
-
     /// Notes that every worker has staged the superstep that this one has, so that it will never be undone.
     pub(super) fn settle(&mut self) -> Result<(), EpochError> {
         let Some(staged) = self.staged.take() else { return Ok(()) };
         let summary = &staged.results.summary;
-        self.protector.complete(self.peers, summary.stamp.superstep)?;
+        let Some(core) = self.core.as_paged() else { return Ok(()) };
+        core.complete(self.peers, summary.stamp.superstep)?;
         if summary.protected_workers > 0 || summary.is_copying_pieces {
-            self.shard.settle();
-            self.programs.settle(self.peers.memory());
-            self.migrator.settle();
+            core.settle(self.peers, self.worker.config.piece_inspector.is_some());
             self.settled = Some(staged);
-            self.settled_digest = self.digest();
         } else {
             self.stop_recording();
         }
         Ok(())
     }
 
-    /// Hashes of all that undoing must bring back. They read everything, so only a simulated worker has them.
-    pub(super) fn digest(&self) -> Option<[u64; 3]> {
-        let is_inspected = self.worker.config.piece_inspector.is_some() && self.settled.is_some();
-        is_inspected.then(|| {
-            let programs = self.programs.digest(self.shard.partition());
-            [self.shard.undo_digest(), programs.results, programs.local]
-        })
-    }
-
     /// No repair is possible from now until the next superstep is settled.
     pub(super) fn stop_recording(&mut self) {
-        self.shard.stop_recording();
-        self.programs.stop_recording();
+        if let Some(core) = self.core.as_paged() {
+            core.stop_recording();
+        }
         self.settled = None;
         self.worker.status.note_unprotected();
     }
@@ -119,7 +105,7 @@ impl Driver<'_> {
             self.leader = Some(Leader::new(self.peers, control, sequencer, edges, &self.worker.leader_requests));
             timer.end("sequencer");
         }
-        self.adopt_lost_vertices(&stable).await?;
+        let adopted = self.adopt_lost_vertices(&stable).await?;
         timer.end("adopt");
 
         let mut outbox = Outbox::default();
@@ -131,18 +117,17 @@ impl Driver<'_> {
             leader.resume(&stable, log_checksum).await?;
             timer.end("log");
         }
-        timer.log_repair(epoch, stable.summary.stamp.superstep, self.migration.arrived.len());
+        timer.log_repair(epoch, stable.summary.stamp.superstep, adopted);
         Ok(())
     }
 
     /// Agrees with the other survivors on the stable superstep, and settles it or undoes all that came after it.
     async fn return_to_stable(&mut self) -> Result<Staged, EpochError> {
-        const UNRECORDED: EpochError = EpochError::CannotRepair("it was in a full run, or kept no pieces");
         let proof = |staged: &Staged| staged.results.proof();
         let mut outbox = Outbox::default();
         outbox.broadcast(Channel::Plan, &self.staged.as_ref().or(self.settled.as_ref()).map(proof));
         outbox.add(BytesSent::of(self.peers));
-        self.migrator.report(&mut outbox);
+        self.core.report_moves(&mut outbox);
         let inbox = self.peers.exchange(outbox).await?;
         let newest: Vec<Option<Proof>> = inbox.items(Channel::Plan).map_ok(|(_, proof)| proof).try_collect()?;
         let agreed = newest.into_iter().min().flatten().ok_or(UNRECORDED)?;
@@ -151,13 +136,7 @@ impl Driver<'_> {
             self.settle()?;
         } else {
             self.staged = None;
-            self.protector.undo(&mut self.shard)?;
-            self.shard.undo()?;
-            self.programs.undo()?;
-            self.migrator.undo(self.worker.config.make_policy(self.peers));
-            if self.digest() != self.settled_digest {
-                return Err(EpochError::Inconsistent("undoing has not brought back the settled state"));
-            }
+            self.core.as_paged().ok_or(UNRECORDED)?.undo(self.peers)?;
         }
         let stable = self.settled.clone().filter(|settled| proof(settled) == agreed).ok_or(UNRECORDED)?;
 
@@ -168,22 +147,19 @@ impl Driver<'_> {
             self.peers.adopt_bytes_sent(
                 Traffic::ALL.map(|kind| summary.bytes_sent[kind as usize].saturating_sub(sent[kind as usize])),
             );
-            self.migrator.adopt(bytemuck::cast(summary.moves.saturating_sub(inbox.sum::<Moves>().into())));
+            self.core.adopt_moves(bytemuck::cast(summary.moves.saturating_sub(inbox.sum::<Moves>().into())));
         }
         Ok(stable)
     }
 
-    /// The next superstep tells the homes of their new owners, as it does after a migration.
-    async fn adopt_lost_vertices(&mut self, stable: &Published) -> Result<(), EpochError> {
-        let summary = &stable.summary;
-        let pieces = self.protector.pieces_at(summary.stamp.superstep).into_iter().flatten();
-        let before = &stable.table.layout().epoch;
-        let adoption = adopt(self.peers, before, pieces, &mut self.shard, &mut self.programs).await?;
-        let checksums = [adoption.checksums.edges(), adoption.checksums.activities()];
-        if checksums != [summary.edge_checksum, summary.activity_checksum] {
+    /// Returns how many of them came to this worker.
+    async fn adopt_lost_vertices(&mut self, stable: &Published) -> Result<usize, EpochError> {
+        let (summary, core) = (&stable.summary, self.core.as_paged().ok_or(UNRECORDED)?);
+        let (checksums, adopted) =
+            core.adopt(self.peers, &stable.table.layout().epoch, summary.stamp.superstep).await?;
+        if [checksums.edges(), checksums.activities()] != [summary.edge_checksum, summary.activity_checksum] {
             return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
         }
-        self.migration = Migration { arrived: adoption.adopted, ..Migration::default() };
-        Ok(())
+        Ok(adopted)
     }
 }

@@ -50,17 +50,16 @@ impl Driver<'_> {
 
     /// Exchanges are among this term's workers from now on.
     pub(super) fn enter_term(&mut self, epoch: &Arc<Epoch>) {
-        ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
+        ensure_parity(settings_crc(self.peers, &mut *self.core) == self.settings_crc);
         self.peers.begin_term(epoch);
-        self.settings_crc = settings_crc(self.peers, &self.shard);
+        self.settings_crc = settings_crc(self.peers, &mut *self.core);
     }
 
     /// Tells the parts that have nothing to hand over.
     pub(super) fn tell_parts_of_term(&mut self) {
-        let Self { worker, peers, migrator, checkpointer, leader, .. } = self;
+        let Self { worker, peers, checkpointer, leader, .. } = self;
         let epoch = peers.epoch();
         worker.store.rely_on(epoch.addresses(epoch.store_verifiers(peers.rank())));
-        migrator.begin_term(epoch, || worker.config.make_policy(peers));
         checkpointer.begin_term(epoch);
         leader.iter_mut().for_each(|leader| leader.begin_term(epoch));
     }
@@ -69,15 +68,13 @@ impl Driver<'_> {
     pub(super) async fn begin_term(&mut self) -> Result<(), EpochError> {
         let began = self.worker.host.runtime.now();
         self.tell_parts_of_term();
-        let Self { worker, peers, shard, programs, publisher, .. } = self;
+        let Self { worker, peers, core, publisher, .. } = self;
         let epoch = Arc::clone(peers.epoch());
         let mut outbox = Outbox::default();
-        shard.hand_over(peers, &mut outbox);
-        programs.hand_over(peers, &mut outbox);
+        core.hand_over(peers, &mut outbox);
         publisher.hand_over(peers, &mut outbox);
         let inbox = peers.exchange(outbox).await?;
-        shard.take_over(&inbox)?;
-        programs.take_over(&inbox)?;
+        core.take_over(&inbox)?;
         publisher.take_over(&inbox)?;
         tracing::debug!(term = epoch.term.number, took = ?(worker.host.runtime.now() - began), "began a term");
         Ok(())
@@ -87,16 +84,16 @@ impl Driver<'_> {
     async fn release_leavers(&mut self, is_leaving: bool) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
         if is_leaving {
-            if self.shard.partition().counts().owned_slots > 0 {
+            if self.core.counts().owned_slots > 0 {
                 return Err(EpochError::Inconsistent("a worker that is to leave still owns vertices"));
             }
             self.publisher.pass_on_rest(&mut outbox);
-            self.migrator.report(&mut outbox);
+            self.core.report_moves(&mut outbox);
             outbox.add(BytesSent::of(self.peers));
         }
         let inbox = self.peers.exchange(outbox).await?;
         if self.peers.is_leader() {
-            self.migrator.adopt(inbox.sum());
+            self.core.adopt_moves(inbox.sum());
             self.peers.adopt_bytes_sent(inbox.sum::<BytesSent>().0);
         }
         self.publisher.adopt_rest(&inbox)

@@ -25,12 +25,13 @@ use tidewater_client::BUILT_IN_MODEL;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
+use tidewater_compute::cores::CoreKind;
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::site::Site;
 use tidewater_records::Numbering;
-use tidewater_settings::{self as settings, Settings, Written};
+use tidewater_settings::{self as settings, Settings, Threads, Written, by_name};
 use tidewater_storage::{LogSpec, StoreSpec};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -82,6 +83,12 @@ pub struct Arguments {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Written<ByteSize>>,
+    /// What workers compute with: paged, or lanes, which uses several threads but makes no repairs [default: paged]
+    #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
+    core: Option<CoreKind>,
+    /// How many threads each worker computes on with --core lanes, up to 32 [default: an equal share of the cores]
+    #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
+    threads: Option<Threads>,
     /// The country whose national numbers the console shows and finds, such as GB, or `none` if ids are no phone numbers
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
     region: Option<Written<Numbering>>,
@@ -111,10 +118,12 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
+    (given.worker.core, given.worker.threads) = (arguments.core, arguments.threads);
     given.gateway.region = arguments.region.clone();
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     given.coordinator.replicas = Some(arguments.replicas);
     let mut settings = given.over_file(arguments.config.as_deref())?;
+    settings.worker.ensure_threads_are_used()?;
     // The folder may remember the region that a source needs, so one that cannot be read is refused only later.
     let programs = settings.engine_with_ids().unwrap_or_else(|_| settings.engine.clone()).resolve(catalog)?.programs;
     ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
@@ -258,6 +267,9 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     coordinator
         .failure_timeout
         .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
+    if worker.core == Some(CoreKind::Lanes) {
+        worker.threads.get_or_insert(Threads::share_of_cores(workers as usize)?);
+    }
     (worker.processes, worker.spare, worker.replica, worker.listen) = (None, None, None, None);
     Ok(())
 }

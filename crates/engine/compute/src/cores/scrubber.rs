@@ -3,9 +3,10 @@
 //! Programs check only the edges' parity, in which bits can cancel, and a quiet cluster may never save another base.
 //! Without this, results that such an edge has made wrong would be served without end.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_graph::{Partition, Slot};
 use tidewater_host::Runtime;
 use tidewater_protocol::error::EpochError;
 
@@ -15,23 +16,26 @@ use crate::limits::scrubber::PAUSE;
 const WORK: u64 = 50_000;
 
 pub(crate) struct Scrubber {
-    next: Slot,
+    runtime: Arc<dyn Runtime>,
     due: Duration,
 }
 
 impl Scrubber {
-    pub(crate) fn new(runtime: &dyn Runtime) -> Self {
-        Self { next: 0, due: runtime.now() + PAUSE }
+    pub(crate) fn new(runtime: &Arc<dyn Runtime>) -> Self {
+        Self { runtime: Arc::clone(runtime), due: runtime.now() + PAUSE }
     }
 
     /// Goes on where it was last dropped, and ends only if the graph is corrupt. The next epoch loads a sound one.
-    pub(crate) async fn run<T>(&mut self, runtime: &dyn Runtime, partition: &Partition) -> Result<T, EpochError> {
+    /// `is_sound` checks so much more of it.
+    pub(crate) async fn run(&mut self, mut is_sound: impl FnMut(u64) -> bool) -> Result<Infallible, EpochError> {
         loop {
-            if let Some(rest) = self.due.checked_sub(runtime.now()).filter(|rest| !rest.is_zero()) {
-                runtime.sleep(rest).await;
+            if let Some(rest) = self.due.checked_sub(self.runtime.now()).filter(|rest| !rest.is_zero()) {
+                self.runtime.sleep(rest).await;
             }
-            self.next = partition.scrub(self.next, WORK).ok_or(EpochError::CorruptGraph)?;
-            self.due = runtime.now() + PAUSE;
+            if !is_sound(WORK) {
+                return Err(EpochError::CorruptGraph);
+            }
+            self.due = self.runtime.now() + PAUSE;
         }
     }
 }
