@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_model::MarkNote;
 
 pub(crate) use self::parts::{ActivityEncoder, decode_part};
-pub(crate) use self::patch::ActivityPatch;
+pub use self::patch::ActivityPatch;
 use crate::note_counts::NoteCounts;
 use crate::{Slot, check, ensure_parity, prefetch, prefetch_all};
 
@@ -35,17 +35,19 @@ pub(crate) struct Activities {
 
 /// One slot's bytes, with their checksum.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct StoredActivity<'a> {
-    pub(crate) bytes: &'a [u8],
-    pub(crate) checksum: u32,
+#[allow(missing_docs)]
+pub struct StoredActivity<'a> {
+    pub bytes: &'a [u8],
+    pub checksum: u32,
 }
 
 impl<'a> StoredActivity<'a> {
     /// The most that an entry holds. No true activity has a third of that.
-    pub(crate) const BYTES_MAX: usize = u16::MAX as usize - size_of::<u32>();
+    pub const BYTES_MAX: usize = u16::MAX as usize - size_of::<u32>();
 
+    /// Works out the checksum.
     #[inline]
-    pub(crate) fn of(bytes: &'a [u8]) -> Self {
+    pub fn of(bytes: &'a [u8]) -> Self {
         if bytes.is_empty() { Self::default() } else { Self { bytes, checksum: check::crc(!0, bytes) } }
     }
 }

@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Time, VertexId, Window};
 
-pub(crate) const MINUTE: Time = 60;
+/// Without a window, calls are dated to so many seconds.
+pub const MINUTE: Time = 60;
 
 /// The calls of one edge, as its caller keeps them. The default has none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum TimedWeight {
+pub enum TimedWeight {
     /// Without a window: their weight, and the minute of the latest.
+    #[allow(missing_docs)]
     Total { weight: u32, minute: u32 },
     /// With one: the weight that ends at each of the caller's next ticks. It is a ring, indexed by the tick's number,
     /// so nothing in it changes as time passes, until some of its calls end.
@@ -22,12 +24,14 @@ impl Default for TimedWeight {
 }
 
 impl TimedWeight {
-    pub(crate) fn by_tick(ring: [u32; Window::TICKS]) -> Self {
+    /// The calls of a ring, which may be empty.
+    pub fn by_tick(ring: [u32; Window::TICKS]) -> Self {
         if ring == [0; Window::TICKS] { Self::default() } else { Self::ByTick(ring) }
     }
 
+    /// The weight of all of them.
     #[inline]
-    pub(crate) fn weight(self) -> u32 {
+    pub fn weight(self) -> u32 {
         match self {
             Self::Total { weight, .. } => weight,
             Self::ByTick(ring) => ring.into_iter().fold(0, u32::saturating_add),
@@ -36,7 +40,7 @@ impl TimedWeight {
 
     /// Without the calls that end at these ticks.
     #[inline]
-    pub(crate) fn after_ticks(self, ticks: std::ops::Range<u64>) -> Self {
+    pub fn after_ticks(self, ticks: std::ops::Range<u64>) -> Self {
         let Self::ByTick(mut ring) = self else { return self };
         ticks.take(Window::TICKS).for_each(|tick| ring[index(tick)] = 0);
         Self::by_tick(ring)
@@ -45,21 +49,22 @@ impl TimedWeight {
 
 /// The window, if there is one, and stream time. They give a [`TimedWeight`] its meaning.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Clock {
-    pub(crate) window: Option<Window>,
-    pub(crate) now: Time,
+#[allow(missing_docs)]
+pub struct Clock {
+    pub window: Option<Window>,
+    pub now: Time,
 }
 
 impl Clock {
     /// Whether these calls count, or have ended already.
     #[inline]
-    pub(crate) fn counts(self, calls: Edge) -> bool {
+    pub fn counts(self, calls: Edge) -> bool {
         self.window.is_none_or(|window| window.counts(calls.src, calls.time, self.now))
     }
 
     /// Adds calls that [count](Clock::counts), and are no later than stream time.
     #[inline]
-    pub(crate) fn add(self, made: TimedWeight, calls: Edge) -> TimedWeight {
+    pub fn add(self, made: TimedWeight, calls: Edge) -> TimedWeight {
         let Some(window) = self.window else {
             let latest = if let TimedWeight::Total { minute, .. } = made { minute } else { 0 };
             let weight = made.weight().saturating_add(calls.weight);
@@ -72,7 +77,7 @@ impl Clock {
     }
 
     /// The weight that ends at each tick, with the earliest time that has that end. Without a window it is all one.
-    pub(crate) fn calls(self, caller: VertexId, made: TimedWeight) -> Vec<(u32, Time)> {
+    pub fn calls(self, caller: VertexId, made: TimedWeight) -> Vec<(u32, Time)> {
         let (TimedWeight::ByTick(ring), Some(window)) = (made, self.window) else {
             return Vec::from_iter(self.latest(caller, made).map(|time| (made.weight(), time)));
         };
@@ -82,7 +87,7 @@ impl Clock {
     }
 
     /// The time of the latest call, rounded down to a minute, or to the earliest time that has the same end.
-    pub(crate) fn latest(self, caller: VertexId, made: TimedWeight) -> Option<Time> {
+    pub fn latest(self, caller: VertexId, made: TimedWeight) -> Option<Time> {
         match made {
             TimedWeight::Total { weight, minute } => (weight > 0).then(|| minute.saturating_mul(MINUTE)),
             TimedWeight::ByTick(ring) => {

@@ -8,7 +8,8 @@ use crate::clock::TimedWeight;
 use crate::{EdgePair, Graph, Neighbour, Slot, ensure_parity};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub struct Counts {
     /// The owned vertices.
     pub vertices: u64,
@@ -39,14 +40,17 @@ pub struct Counts {
 
 /// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Sign(u64);
+pub struct Sign(u64);
 
 impl Sign {
-    pub(crate) const ADD: Self = Self(1);
-    pub(crate) const REMOVE: Self = Self(u64::MAX);
+    /// It is being added.
+    pub const ADD: Self = Self(1);
+    /// It is being taken away.
+    pub const REMOVE: Self = Self(u64::MAX);
 
+    /// Changes a wrapping sum.
     #[inline]
-    pub(crate) fn apply(self, total: &mut u64, amount: u64) {
+    pub fn apply(self, total: &mut u64, amount: u64) {
         *total = total.wrapping_add(amount.wrapping_mul(self.0));
     }
 }
@@ -58,7 +62,7 @@ impl Counts {
     }
 
     /// The same. Panics if a count has changed in memory.
-    pub(crate) fn checked(self) -> Self {
+    pub fn checked(self) -> Self {
         let counts = [self.vertices, self.owned_slots, self.edges_out, self.edges_in];
         ensure_parity(counts.into_iter().fold(0, u64::wrapping_add) == self.total);
         self
@@ -114,31 +118,28 @@ impl Counts {
         });
     }
 
+    /// Counts vertices that come or go.
     #[inline]
-    pub(crate) fn count_vertices(&mut self, sign: Sign, vertices: u64) {
+    pub fn count_vertices(&mut self, sign: Sign, vertices: u64) {
         sign.apply(&mut self.vertices, vertices);
         sign.apply(&mut self.total, vertices);
     }
 
-    pub(crate) fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
+    /// Counts a slot that comes to be owned, or ceases to be.
+    pub fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
         sign.apply(&mut self.owned_slots, 1);
         sign.apply(&mut self.total, 1);
         sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
     }
 
-    pub(crate) fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
+    /// Counts a mark.
+    pub fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
         sign.apply(&mut self.checksum_marks, mark.map_or(0, |mark| mix_all([id, mark as u64])));
     }
 
     /// Replaces an edge pair. Nearly always only one of its edges has changed, and the other is not hashed.
     #[inline]
-    pub(crate) fn replace_edges(
-        &mut self,
-        id: VertexId,
-        other: VertexId,
-        [before, after]: [EdgePair; 2],
-        is_cut: bool,
-    ) {
+    pub fn replace_edges(&mut self, id: VertexId, other: VertexId, [before, after]: [EdgePair; 2], is_cut: bool) {
         let has_made_changed = before.made != after.made;
         for (sign, edges) in [(Sign::REMOVE, before), (Sign::ADD, after)] {
             if has_made_changed {
@@ -150,16 +151,18 @@ impl Counts {
         }
     }
 
+    /// Counts a note and activity.
     #[inline]
-    pub(crate) fn count_activity(&mut self, sign: Sign, id: VertexId, activity: StoredActivity<'_>) {
+    pub fn count_activity(&mut self, sign: Sign, id: VertexId, activity: StoredActivity<'_>) {
         if !activity.bytes.is_empty() {
             sign.apply(&mut self.activity_bytes, activity.bytes.len() as u64);
             sign.apply(&mut self.checksum_activities, mix_all([id, activity.checksum.into()]));
         }
     }
 
+    /// Counts one end of an edge pair.
     #[inline(always)]
-    pub(crate) fn count_edges(&mut self, sign: Sign, id: VertexId, other: VertexId, edges: EdgePair, is_cut: bool) {
+    pub fn count_edges(&mut self, sign: Sign, id: VertexId, other: VertexId, edges: EdgePair, is_cut: bool) {
         let weights = edges.weights();
         if weights.made > 0 {
             sign.apply(&mut self.edges_out, 1);
@@ -174,6 +177,16 @@ impl Counts {
             sign.apply(&mut self.total, 1);
             sign.apply(&mut self.checksum_in, edge_checksum(other, id, weights.received));
         }
+    }
+}
+
+/// The counts of two parts of a partition.
+impl std::ops::Add for Counts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let [one, other]: [[u64; 13]; 2] = bytemuck::cast([self, other]);
+        bytemuck::cast::<[u64; 13], _>(std::array::from_fn(|field| one[field].wrapping_add(other[field])))
     }
 }
 

@@ -12,8 +12,9 @@ use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, VertexRef};
 
 const PART_BYTES: usize = 64 << 10;
 
+/// One change, as a delta has it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Entry {
+pub enum Entry {
     /// An owned vertex's edge pair with a neighbour is now this.
     EdgePair(VertexRef, VertexRef, EdgePair),
     /// An owned vertex now has this mark, or none.
@@ -69,8 +70,19 @@ impl Journal {
         self.parts.as_ref().map(Parts::bytes)
     }
 
+    /// Adds entries that have been [appended](append) to a buffer.
+    pub fn extend(&mut self, entries: &[u8]) {
+        if let Some(parts) = &mut self.parts {
+            parts.extend(entries);
+            if parts.bytes() > self.bytes_max {
+                self.parts = None;
+            }
+        }
+    }
+
+    /// Adds an entry, if anything is being recorded.
     #[inline]
-    pub(crate) fn record(&mut self, entry: impl FnOnce() -> Entry) {
+    pub fn record(&mut self, entry: impl FnOnce() -> Entry) {
         if let Some(parts) = &mut self.parts {
             parts.append(&entry());
             if parts.bytes() > self.bytes_max {

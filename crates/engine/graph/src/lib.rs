@@ -37,12 +37,14 @@ mod seals;
 mod slot_set;
 mod undo;
 
+pub use activities::{ActivityPatch, StoredActivity};
 pub use adjacency::NeighbourSlice;
 pub use base::Encoder;
-pub use counts::{Counts, activity_checksum, edge_checksum, owner_checksum};
+pub use clock::{Clock, MINUTE, TimedWeight};
+pub use counts::{Counts, Sign, activity_checksum, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};
 pub use index::{CheckedIndex, IdIndex};
-pub use journal::Journal;
+pub use journal::{Entry, Journal};
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use pages::Pages;
 pub use parity::{CheckBits, Checked, CrossChecked, ensure_parity};

@@ -34,11 +34,13 @@ impl Place {
         self.0 & 1 == 1
     }
 
-    pub(crate) fn to_bits(self) -> u16 {
+    /// As it is stored.
+    pub fn to_bits(self) -> u16 {
         self.0
     }
 
-    pub(crate) fn from_bits(bits: u16) -> Self {
+    /// The inverse of [`Place::to_bits`].
+    pub fn from_bits(bits: u16) -> Self {
         Self(bits)
     }
 }
@@ -47,8 +49,10 @@ impl Place {
 /// knows when its calls were made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgePair {
-    pub(crate) made: TimedWeight,
-    pub(crate) received: u32,
+    /// The calls that the vertex has made.
+    pub made: TimedWeight,
+    /// The weight of those that it has received.
+    pub received: u32,
 }
 
 impl EdgePair {

@@ -35,6 +35,17 @@ impl Parts {
         append(&mut self.open, item);
     }
 
+    /// Adds whole items, which stay in one part.
+    pub(crate) fn extend(&mut self, items: &[u8]) {
+        if self.open.len() + items.len() > self.open.capacity() {
+            self.full_bytes += self.open.len();
+            let next = Vec::with_capacity(self.part_bytes.max(items.len()));
+            self.open.shrink_to_fit();
+            self.full.push(std::mem::replace(&mut self.open, next));
+        }
+        self.open.extend_from_slice(items);
+    }
+
     pub(crate) fn finish(mut self) -> Vec<Vec<u8>> {
         self.full.push(self.open);
         self.full

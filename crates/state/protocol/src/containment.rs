@@ -18,10 +18,11 @@ use crate::control::{Cause, SwitchOff};
 use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
-const OWN_CRATES: [&str; 8] = [
+const OWN_CRATES: [&str; 9] = [
     "base/host",
     "engine/compute",
     "engine/graph",
+    "engine/lanes",
     "engine/worker",
     "serve/coordinator",
     "serve/frontend",

@@ -10,7 +10,7 @@ use super::StoredActivity;
 /// The new bytes in terms of the old ones. A call leaves the older buckets and the other recent calls as they are, so its
 /// patch has a few dozen bytes however busy its caller is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ActivityPatch {
+pub struct ActivityPatch {
     /// So many of the old bytes come first,
     kept_head: u16,
     /// then these,
@@ -20,7 +20,8 @@ pub(crate) struct ActivityPatch {
 }
 
 impl ActivityPatch {
-    pub(crate) fn between(old: &[u8], new: &Edited<'_>) -> Self {
+    /// The patch that an edit of the `old` bytes amounts to.
+    pub fn between(old: &[u8], new: &Edited<'_>) -> Self {
         let before_tail = &new.bytes[..new.bytes.len() - new.kept_tail.len()];
         let head = old.iter().zip(before_tail).take_while(|(old, new)| old == new).count();
         Self {
@@ -31,7 +32,7 @@ impl ActivityPatch {
     }
 
     /// The patch that leads back to the `old` bytes for which this one was made.
-    pub(crate) fn inverse(&self, old: &[u8]) -> Self {
+    pub fn inverse(&self, old: &[u8]) -> Self {
         let Self { kept_head, ref middle, ref kept_tail } = *self;
         let is_suffix = usize::from(kept_tail.end) == old.len() && kept_head <= kept_tail.start;
         let tail_bytes = if is_suffix { kept_tail.len() } else { 0 };
@@ -44,12 +45,12 @@ impl ActivityPatch {
     }
 
     /// One that gives these bytes, whatever there was.
-    pub(crate) fn whole(bytes: &[u8]) -> Self {
+    pub fn whole(bytes: &[u8]) -> Self {
         Self { kept_head: 0, middle: bytes.into(), kept_tail: 0..0 }
     }
 
     /// The new bytes, unless this cannot have been made for the old ones.
-    pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
+    pub fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
         let tail = old.get(self.kept_tail.start.into()..self.kept_tail.end.into())?;
         let new = [old.get(..self.kept_head.into())?, &self.middle, tail].concat();
         (new.len() <= StoredActivity::BYTES_MAX).then_some(new)
