@@ -18,7 +18,7 @@ use crate::control::{Cause, SwitchOff};
 use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
-const OWN_CRATES: [&str; 9] = [
+const OWN_CRATES: [&str; 10] = [
     "base/host",
     "engine/compute",
     "engine/graph",
@@ -28,6 +28,7 @@ const OWN_CRATES: [&str; 9] = [
     "serve/frontend",
     "state/cluster",
     "state/protocol",
+    "state/quorum",
 ];
 
 static ABORTS: AtomicBool = AtomicBool::new(false);

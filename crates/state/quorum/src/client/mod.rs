@@ -1,0 +1,225 @@
+//! One log, as its writers and readers reach it.
+
+mod reader;
+mod voters;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tidewater_host::{Address, Log, LogCopies, LogError, LogName, LogReader, Network, RECORD_BYTES_MAX, Runtime, race};
+use tidewater_model::Position;
+use tidewater_model::hash::{below, mix};
+
+use self::reader::Reader;
+use self::voters::{STATUS_TIME, Voters, replaced};
+use crate::frame::RecordId;
+use crate::rules::{self, Weight};
+use crate::status::Status;
+use crate::wire::{Answer, Request, cluster_tag};
+
+/// After this long, a call fails.
+const CALL_TIME: Duration = Duration::from_secs(4);
+/// A leader that has not answered by then may have been replaced, so the others are asked.
+const SUSPICION_TIME: Duration = Duration::from_millis(50);
+/// A record is sent again after this long, in case it was lost.
+const RESEND_TIME: Duration = Duration::from_millis(1500);
+const RESEND_PAUSE: Duration = Duration::from_millis(5);
+
+/// One of the two logs, as a [`Log`]. It has no tasks of its own, and calls nobody until it is used.
+///
+/// It sends a record again when the leader changes, and an append that succeeds is in the log exactly once.
+pub struct Client {
+    voters: Arc<Voters>,
+    writer: u64,
+    appends: AtomicU64,
+    preferred: usize,
+}
+
+impl Client {
+    /// No two clients may ever have the same `seed`. Panics if there are no `seats`.
+    pub fn new(
+        cluster: &str,
+        seats: Vec<Address>,
+        log: LogName,
+        runtime: Arc<dyn Runtime>,
+        network: Arc<dyn Network>,
+        seed: u64,
+    ) -> Self {
+        assert!(!seats.is_empty(), "a log has at least one seat");
+        let preferred = below(mix(seed), seats.len());
+        let voters = Arc::new(Voters::new(cluster_tag(cluster), seats, log, runtime, network));
+        Self { voters, writer: seed, appends: AtomicU64::new(0), preferred }
+    }
+
+    /// Its readers ask this seat first. Otherwise clients spread over all.
+    #[must_use]
+    pub fn preferring(self, seat: usize) -> Self {
+        Self { preferred: seat % self.voters.seats, ..self }
+    }
+
+    /// What each seat says of itself, if it answers within a second.
+    pub async fn survey(&self) -> Vec<Option<Status>> {
+        join_all((0..self.voters.seats).map(|seat| self.voters.status(seat))).await
+    }
+
+    /// [`Voter::vouch`](crate::Voter::vouch), for this log.
+    pub async fn vouch(&self, seat: usize) -> Result<(), LogError> {
+        if seat >= self.voters.seats {
+            return Err(LogError::Unavailable(format!("there is no seat {seat}")));
+        }
+        match self.voters.runtime.within(CALL_TIME, self.voters.call(seat, Request::Vouch)).await.flatten() {
+            Some(Answer::Done) => Ok(()),
+            Some(Answer::Refused(reason)) => Err(LogError::Unavailable(reason)),
+            _ => Err(LogError::Unavailable(format!("the voter in seat {seat} is not running"))),
+        }
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
+        let late = || Err(LogError::Unavailable("no quorum of its voters has answered in time".into()));
+        self.voters.runtime.within(CALL_TIME, work).await.unwrap_or_else(late)
+    }
+
+    async fn send_until_committed(&self, payload: Bytes) -> Result<Position, LogError> {
+        let Self { voters, writer, .. } = self;
+        let id = RecordId { writer: *writer, number: self.appends.fetch_add(1, Ordering::Relaxed) };
+        // Set once a copy may be in the log.
+        let mut sent_after = None;
+        loop {
+            let (leader, committed) = voters.leader().await?;
+            let after = sent_after.unwrap_or(committed);
+            let call =
+                async { Some(voters.call(leader.seat, Request::Append { id, after, payload: payload.clone() }).await) };
+            let give_up = async {
+                voters.runtime.sleep(SUSPICION_TIME).await;
+                voters.runtime.within(RESEND_TIME, voters.succession(leader)).await;
+                None
+            };
+            let Some(answer) = race(call, give_up).await else {
+                sent_after = Some(after);
+                continue;
+            };
+            match answer {
+                Some(Answer::Appended(position)) => {
+                    voters.note_committed(leader, position);
+                    return Ok(position);
+                }
+                Some(Answer::Refused(reason)) => return Err(LogError::Unavailable(reason)),
+                Some(Answer::Forgotten) if sent_after.is_some() => {
+                    return Err(LogError::Unavailable("its new leader cannot tell whether it has the record".into()));
+                }
+                Some(Answer::Busy) => {}
+                Some(Answer::Forgotten) => voters.forget(leader),
+                _ => {
+                    sent_after = Some(after);
+                    voters.forget(leader);
+                }
+            }
+            voters.runtime.sleep(RESEND_PAUSE).await;
+        }
+    }
+
+    /// The leader's own word, which may be a deposed one's.
+    async fn leaders_status(&self) -> Result<Status, LogError> {
+        self.in_time(async {
+            loop {
+                let (leader, _) = self.voters.leader().await?;
+                let give_up = async {
+                    self.voters.runtime.sleep(SUSPICION_TIME).await;
+                    self.voters.succession(leader).await;
+                    None
+                };
+                match race(self.voters.status(leader.seat), give_up).await {
+                    Some(status) if status.is_in_office && self.voters.accepts_origin(status.origin) => {
+                        return Ok(status);
+                    }
+                    _ => self.voters.forget(leader),
+                }
+                self.voters.runtime.sleep(RESEND_PAUSE).await;
+            }
+        })
+        .await
+    }
+
+    /// The end of the log by one round trip to all voters, if a leader answers and enough sure ones know no later term.
+    ///
+    /// A later leader would have needed the vote of one of those, so nothing was committed that this one lacks.
+    async fn confirmed_end(&self) -> Option<Position> {
+        let mut asked = FuturesUnordered::from_iter((0..self.voters.seats).map(|seat| self.voters.status(seat)));
+        let mut heard = Vec::<Status>::new();
+        while let Some(status) = asked.next().await {
+            heard.extend(status.filter(|status| heard.iter().all(|other| other.seat != status.seat)));
+            let is_ours = |it: &&Status| it.is_in_office && it.peers.len() == self.voters.seats;
+            let Some(leader) = heard.iter().filter(is_ours).max_by_key(|it| it.term) else { continue };
+            let agreeing = heard.iter().filter(|it| it.origin == leader.origin && it.term <= leader.term);
+            let weights = agreeing.map(|it| rules::weigh(it.standing, leader.peers[it.seat].marker, false));
+            if rules::is_quorum(self.voters.seats, weights.filter(|weight| *weight != Weight::Blank)) {
+                return self.voters.accepts_origin(leader.origin).then_some(leader.committed);
+            }
+        }
+        None
+    }
+}
+
+#[async_trait]
+impl Log for Client {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        if payload.len() > RECORD_BYTES_MAX {
+            return Err(LogError::Untrustworthy(format!("a record of {} bytes is too long for it", payload.len())));
+        }
+        self.in_time(self.send_until_committed(payload)).await
+    }
+
+    async fn end_hint(&self) -> Result<Position, LogError> {
+        Ok(self.leaders_status().await?.committed)
+    }
+
+    /// It appends `filler` only while the leader is changing, or too few voters are sure.
+    async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
+        match self.voters.runtime.within(SUSPICION_TIME, self.confirmed_end()).await.flatten() {
+            Some(end) => Ok(end),
+            None => self.append(filler).await,
+        }
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        self.leaders_status().await?.refusal.map_or(Ok(()), |reason| Err(LogError::Unavailable(reason)))
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        Box::new(Reader::new(self.voters.clone(), self.preferred, position))
+    }
+
+    async fn trim_before(&self, before: Position) -> Result<(), LogError> {
+        self.in_time(async {
+            loop {
+                let ask =
+                    |seat| self.voters.runtime.within(STATUS_TIME, self.voters.call(seat, Request::Trim { before }));
+                let (mut asked, mut foreign) = (FuturesUnordered::from_iter((0..self.voters.seats).map(ask)), 0);
+                while let Some(answer) = asked.next().await {
+                    match answer.flatten() {
+                        Some(Answer::Done) => return Ok(()),
+                        Some(Answer::Foreign) => foreign += 1,
+                        _ => {}
+                    }
+                }
+                if foreign >= rules::majority(self.voters.seats) {
+                    return Err(replaced());
+                }
+                self.voters.runtime.sleep(tidewater_host::RETRY_PAUSE).await;
+            }
+        })
+        .await
+    }
+
+    async fn copies(&self) -> Option<LogCopies> {
+        let in_sync = self.leaders_status().await.ok()?.peers.into_iter().filter(|seat| seat.is_in_sync);
+        let zones = in_sync.map(|seat| seat.zone).collect();
+        Some(LogCopies { zones, required: rules::majority(self.voters.seats), controllers: None })
+    }
+}

@@ -1,0 +1,168 @@
+//! What a client knows of the voters: where they are, which one leads, and whose log they keep.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_host::{Address, LogError, LogName, Network, Runtime, Watched, race};
+use tidewater_model::Position;
+
+use crate::status::Status;
+use crate::wire::{ANSWER, Answer, Call, Request};
+
+/// How long one voter may take to tell its status.
+pub const STATUS_TIME: Duration = Duration::from_secs(1);
+/// The pause between two questions to one voter, while the leader is sought. It grows with the search.
+const SEARCH_PAUSE: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
+/// A leader that has not been heard from for this long is looked for again before it is sent a record.
+const FRESH_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Leader {
+    pub seat: usize,
+    pub term: u64,
+}
+
+struct View {
+    addresses: Vec<Address>,
+    /// That of the first log that answered, or 0.
+    origin: u64,
+    /// Whether the last leader to answer had another.
+    is_replaced: bool,
+    leader: Option<Leader>,
+    heard_at: Duration,
+    committed: Position,
+}
+
+pub struct Voters {
+    cluster: u64,
+    log: LogName,
+    pub seats: usize,
+    pub runtime: Arc<dyn Runtime>,
+    network: Arc<dyn Network>,
+    view: Watched<View>,
+    /// However many wait for a leader, one of them asks.
+    searcher: futures::lock::Mutex<()>,
+}
+
+pub fn replaced() -> LogError {
+    LogError::Untrustworthy("the voters now keep another log than the one that this node has used".into())
+}
+
+impl Voters {
+    pub fn new(
+        cluster: u64,
+        addresses: Vec<Address>,
+        log: LogName,
+        runtime: Arc<dyn Runtime>,
+        network: Arc<dyn Network>,
+    ) -> Self {
+        let seats = addresses.len();
+        let view =
+            View { addresses, origin: 0, is_replaced: false, leader: None, heard_at: Duration::ZERO, committed: 0 };
+        Self {
+            cluster,
+            log,
+            seats,
+            runtime,
+            network,
+            view: Watched::new(view),
+            searcher: futures::lock::Mutex::new(()),
+        }
+    }
+
+    /// It has no limit of time.
+    pub async fn call(&self, seat: usize, request: Request) -> Option<Answer> {
+        let (address, origin) = self.view.with(|view| (view.addresses[seat].clone(), view.origin));
+        let call = Call { cluster: self.cluster, log: self.log, origin, request }.encode();
+        ANSWER.decode(&self.network.call(&address, call).await.ok()?).ok()
+    }
+
+    pub async fn status(&self, seat: usize) -> Option<Status> {
+        let answer = self.runtime.within(STATUS_TIME, self.call(seat, Request::Status)).await??;
+        let Answer::Status(status) = answer else { return None };
+        // A list of addresses in another order must not make one voter count as two.
+        (status.seat < self.seats).then(|| self.learn(&status))?;
+        Some(*status)
+    }
+
+    fn learn(&self, status: &Status) {
+        let (now, leader) = (self.runtime.now(), Leader { seat: status.seat, term: status.term });
+        self.view.update_if(|view| {
+            let is_foreign = view.origin != 0 && status.origin != view.origin;
+            if status.is_in_office {
+                view.is_replaced = is_foreign;
+            }
+            if is_foreign || status.peers.len() != self.seats || view.leader.is_some_and(|it| it.term > status.term) {
+                return status.is_in_office;
+            }
+            for (seat, peer) in status.peers.iter().enumerate() {
+                let is_news = (status.is_in_office || status.leader == Some(seat)) && peer.is_live;
+                if is_news {
+                    view.addresses[seat] = peer.address.clone();
+                }
+            }
+            if status.is_in_office {
+                (view.origin, view.leader, view.heard_at) = (status.origin, Some(leader), now);
+                view.committed = view.committed.max(status.committed);
+            }
+            status.is_in_office
+        });
+    }
+
+    /// Whether records of this origin are of the log that this client has used so far.
+    pub fn accepts_origin(&self, origin: u64) -> bool {
+        self.view.with(|view| {
+            if view.origin == 0 {
+                view.origin = origin;
+            }
+            view.origin == origin
+        })
+    }
+
+    /// The leader, and a position that was committed lately. It waits for as long as there is none.
+    pub async fn leader(&self) -> Result<(Leader, Position), LogError> {
+        let known = self.view.until(|view| match view.leader {
+            _ if view.is_replaced => Some(Err(replaced())),
+            Some(leader) if self.runtime.now() < view.heard_at + FRESH_TIME => Some(Ok((leader, view.committed))),
+            _ => None,
+        });
+        let found = race(known, self.search()).await;
+        // The next caller asks again, since the right voters may be back by then.
+        self.view.with(|view| view.is_replaced = false);
+        found
+    }
+
+    /// Waits until another voter leads, or the same one in a later term.
+    pub async fn succession(&self, leader: Leader) {
+        race(self.view.until(|view| view.leader.filter(|it| it.term > leader.term).map(drop)), self.search()).await;
+    }
+
+    async fn search<T>(&self) -> T {
+        let _turn = self.searcher.lock().await;
+        let began = self.runtime.now();
+        let keep_asking = async |seat| {
+            loop {
+                self.status(seat).await;
+                let pause = ((self.runtime.now() - began) / 16).clamp(SEARCH_PAUSE.start, SEARCH_PAUSE.end);
+                self.runtime.sleep(pause).await;
+            }
+        };
+        join_all((0..self.seats).map(keep_asking)).await;
+        std::future::pending().await
+    }
+
+    pub fn note_committed(&self, leader: Leader, position: Position) {
+        let now = self.runtime.now();
+        self.view.with(|view| {
+            view.committed = view.committed.max(position);
+            if view.leader == Some(leader) {
+                view.heard_at = now;
+            }
+        });
+    }
+
+    pub fn forget(&self, leader: Leader) {
+        self.view.with(|view| view.leader.take_if(|known| *known == leader));
+    }
+}

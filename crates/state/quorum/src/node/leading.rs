@@ -1,0 +1,131 @@
+//! What only the leader does: it takes records, gives out markers, and knows when to step aside.
+
+use futures::channel::oneshot;
+use tidewater_host::RECORD_BYTES_MAX;
+use tidewater_model::Position;
+
+use super::{HEARTBEAT_TICKS, Node, UNSETTLED_BYTES_MAX};
+use crate::config::{NO_ROOM, Proposal};
+use crate::frame::{Frame, RecordId};
+use crate::rules::{Point, Standing, Weight, majority};
+use crate::status::Room;
+use crate::store::log_name;
+use crate::wire::{Answer, raft_id};
+
+impl Node {
+    /// Whether it leads, and has committed all that earlier leaders did.
+    pub(super) fn is_in_office(&self) -> bool {
+        self.leads() && self.committed() >= self.tally.opening && self.origin() != 0
+    }
+
+    /// The answer comes once the record is committed. It is cancelled if this voter stops leading first.
+    pub fn append(&mut self, id: RecordId, after: Position, payload: &[u8]) -> oneshot::Receiver<Answer> {
+        let (writer, answer) = oneshot::channel();
+        match self.place(id, after, payload) {
+            Ok(position) => self.writers.entry(position).or_default().push(writer),
+            Err(refusal) => drop(writer.send(refusal)),
+        }
+        self.answer_writers();
+        answer
+    }
+
+    fn place(&mut self, id: RecordId, after: Position, payload: &[u8]) -> Result<Position, Answer> {
+        if !self.is_in_office() {
+            return Err(Answer::Elsewhere);
+        }
+        if let Some(position) = self.repeats.position_of(id) {
+            return Ok(position);
+        }
+        if !self.repeats.remembers_all_after(after) {
+            return Err(Answer::Forgotten);
+        }
+        if payload.len() > RECORD_BYTES_MAX {
+            return Err(Answer::Refused(format!("a record may have {RECORD_BYTES_MAX} bytes at most")));
+        }
+        if self.room() == Room::Full {
+            return Err(Answer::Refused(NO_ROOM.into()));
+        }
+        if self.store().unsettled_bytes() > UNSETTLED_BYTES_MAX {
+            return Err(Answer::Busy);
+        }
+        let (at, is_short_of_room) = (self.next_point(), self.is_short_of_room());
+        let proposal = Proposal { log: self.log, position: at.index, payload, is_short_of_room };
+        (self.config.admit)(&proposal).map_err(Answer::Refused)?;
+        self.propose(&Frame::record(at, id, payload));
+        Ok(at.index)
+    }
+
+    fn next_point(&self) -> Point {
+        Point { term: self.raft.term, index: self.store().last() + 1 }
+    }
+
+    fn propose(&mut self, frame: &Frame) {
+        assert!(self.raft.append_entry(&mut [frame.to_entry()]), "Raft has been given no limit");
+        self.has_news_for_followers = true;
+        self.absorb();
+    }
+
+    pub(super) fn answer_writers(&mut self) {
+        while let Some(waiting) = self.writers.first_entry().filter(|it| *it.key() <= self.raft.raft_log.committed) {
+            let (position, writers) = waiting.remove_entry();
+            writers.into_iter().for_each(|writer| drop(writer.send(Answer::Appended(position))));
+        }
+    }
+
+    /// A record that no quorum has room for would block the small ones behind it, which are needed to make room.
+    pub(super) fn is_short_of_room(&self) -> bool {
+        let is_any_short = self.others().filter_map(|seat| self.live_peer(seat)).any(|it| it.room != Room::Ample);
+        self.room() != Room::Ample || (is_any_short && 1 + self.roomy_followers() < majority(self.peers.len()))
+    }
+
+    fn roomy_followers(&self) -> usize {
+        let has_room = |seat: &usize| self.live_peer(*seat).is_some_and(|peer| peer.room == Room::Ample);
+        self.others().filter(has_room).filter(|seat| self.weight_of(*seat) == Weight::Sure).count()
+    }
+
+    pub(super) fn tick_as_leader(&mut self) {
+        let majority = majority(self.peers.len());
+        if 1 + self.others().filter_map(|seat| self.live_peer(seat)).count() < majority {
+            tracing::warn!("giving up the lead of the {} log: too few voters answer", log_name(self.log));
+            return self.step_down();
+        }
+        if self.room() != Room::Ample && self.is_in_office() && self.roomy_followers() >= majority {
+            tracing::warn!("giving up the lead of the {} log: others have more room", log_name(self.log));
+            return self.step_down();
+        }
+        (0..self.peers.len()).for_each(|seat| self.give_marker(seat));
+        if self.now.is_multiple_of(HEARTBEAT_TICKS) {
+            self.raft.ping();
+            self.absorb();
+        }
+    }
+
+    /// A marker unseats whoever held the seat before, so it waits until the newcomer has caught up.
+    fn give_marker(&mut self, seat: usize) {
+        let said = self.tally.seats[seat];
+        let (start, standing, address) = match self.live_peer(seat) {
+            Some(peer) if said.index >= said.goal => (peer.start, peer.standing, &peer.address),
+            None if seat == self.config.seat => (self.start, self.standing(), &self.config.seats[seat]),
+            _ => return,
+        };
+        let last = self.store().last_marker(seat);
+        if last.start != start && standing != (Standing::Sure { marker: last.at }) {
+            self.propose(&Frame::marker(self.next_point(), seat, start, address));
+        }
+    }
+
+    /// A snapshot is a few bytes, so there is no transfer to wait for. If it is lost, the next probe finds that out.
+    pub(super) fn note_snapshot_sent(&mut self, seat: usize) {
+        let progress = self.progress_of(seat);
+        progress.become_probe();
+        progress.pause();
+    }
+
+    /// Old frames that a follower needs have been read back.
+    pub fn resume_sending(&mut self) {
+        if self.leads() {
+            self.others().for_each(|seat| self.raft.send_append(raft_id(seat)));
+            self.absorb();
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The folder of a seat that is not running: filling it with an existing log, and reading one out of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_host::{Address, Disk, DiskError, Entry, LogName};
+use tidewater_model::Position;
+
+use crate::config::{Config, SEATS_MAX};
+use crate::frame::{Frame, RecordId};
+use crate::rules::{Point, Standing};
+use crate::store::{Store, Summary, log_name, read_summary, segment_name};
+
+/// The term of the records that a log is given before it has ever had a leader.
+const FIRST_TERM: u64 = 1;
+
+/// Whose folder is being filled.
+#[derive(Clone, Copy, Debug)]
+pub struct Seating {
+    /// The seat.
+    pub seat: usize,
+    /// How many there are.
+    pub seats: usize,
+    /// A random number other than 0. All seats that are given the same records must have the same one, and no others.
+    pub origin: u64,
+}
+
+/// Writes records to a seat's folder at given positions. A folder that is left unfinished starts as a damaged one.
+pub struct SeatWriter {
+    disk: Arc<dyn Disk>,
+    store: Store,
+    batch_bytes: u64,
+}
+
+impl SeatWriter {
+    /// The first record will be at `first`. The folder must hold nothing of this log.
+    pub async fn create(
+        disk: Arc<dyn Disk>,
+        log: LogName,
+        seating: Seating,
+        first: Position,
+    ) -> Result<Self, DiskError> {
+        let Seating { seat, seats, origin } = seating;
+        assert!(seat < seats && seats <= SEATS_MAX && origin != 0 && first != 0, "{seating:?} from {first}");
+        if disk.list().await?.iter().any(|(name, _)| name.starts_with(log_name(log))) {
+            return Err(DiskError(format!("the folder already holds the {} log", log_name(log))));
+        }
+        let base = if first == 1 { Point::default() } else { Point { term: FIRST_TERM, index: first - 1 } };
+        let blank = Summary::new(seat, seats, Standing::Damaged);
+        let summary = Summary { origin, term: FIRST_TERM, trim: first, base, settled: base.index, ..blank };
+        let batch_bytes = Config::new("", Vec::new(), seat).segment_bytes;
+        Ok(Self { disk, store: Store::new(log, summary, batch_bytes, 0), batch_bytes })
+    }
+
+    /// Adds the next record, and returns its position.
+    pub async fn append(&mut self, payload: &[u8]) -> Result<Position, DiskError> {
+        let at = Point { term: FIRST_TERM, index: self.store.last() + 1 };
+        self.store.append(Frame::record(at, RecordId { writer: 0, number: at.index }, payload));
+        if self.store.unsettled_bytes() >= self.batch_bytes {
+            self.flush().await?;
+        }
+        Ok(at.index)
+    }
+
+    /// Syncs all the records, and marks them as committed.
+    pub async fn finish(mut self) -> Result<(), DiskError> {
+        self.flush().await?;
+        self.store.trust_disk();
+        for _ in 0..2 {
+            self.store.save_again();
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), DiskError> {
+        if let Some(batch) = self.store.begin_batch() {
+            batch.write(&*self.disk).await?;
+            self.store.end_batch();
+        }
+        // No marker is of this start, so the seat begins in doubt like any other.
+        self.store.settle(self.store.last(), u64::MAX);
+        Ok(())
+    }
+}
+
+/// Reads one seat's copy of a log, and changes nothing.
+pub struct SeatReader {
+    disk: Arc<dyn Disk>,
+    log: LogName,
+    store: Store,
+    /// The next position to fetch.
+    position: Position,
+    fetched: VecDeque<Frame>,
+}
+
+impl SeatReader {
+    /// Fails if the folder has no sound summary of this log.
+    pub async fn open(disk: Arc<dyn Disk>, log: LogName) -> Result<Self, DiskError> {
+        let missing = || DiskError(format!("the folder has no summary of the {} log", log_name(log)));
+        let summary = read_summary(&*disk, log).await?.ok_or_else(missing)?;
+        let config = Config::new("", vec![Address::from(""); summary.markers.len()], summary.seat);
+        let store = Store::open(&*disk, log, &config, 0).await?;
+        Ok(Self { disk, log, position: store.summary().base.index + 1, store, fetched: VecDeque::new() })
+    }
+
+    /// Whose folder it is. The origin is 0 if nothing was ever committed in it.
+    pub fn seating(&self) -> Seating {
+        Seating { seat: self.store.summary().seat, seats: self.store.seats(), origin: self.store.summary().origin }
+    }
+
+    /// The first position that it holds.
+    pub fn first(&self) -> Position {
+        self.store.summary().base.index + 1
+    }
+
+    /// The last position that it knows to be committed. Later ones may have been acknowledged too.
+    pub fn committed(&self) -> Position {
+        self.store.summary().settled
+    }
+
+    /// The last position that it holds.
+    pub fn last(&self) -> Position {
+        self.store.last()
+    }
+
+    /// Of a quorum of seats, the one whose end is the greatest has every committed record.
+    pub fn end(&self) -> Point {
+        self.store.end()
+    }
+
+    /// The standing in which its voter would start.
+    pub fn standing(&self) -> Standing {
+        self.store.standing()
+    }
+
+    /// The next record, up to [`SeatReader::last`]. Fails at a damaged one.
+    pub async fn next(&mut self) -> Result<Option<Entry>, DiskError> {
+        if self.fetched.is_empty() && self.position <= self.last() {
+            let frames = match self.store.extent_of(self.position) {
+                Some(extent) => {
+                    let bytes = self.disk.read(&segment_name(self.log, extent.first), 0, extent.bytes).await?;
+                    Store::parse(extent.first, bytes)
+                }
+                None => self.store.frames(self.position, self.last(), u64::MAX),
+            };
+            let unread = frames.into_iter().skip_while(|frame| frame.at().index < self.position);
+            self.fetched.extend(unread.take_while(|frame| self.store.has(frame, frame.at().index)));
+            if self.fetched.is_empty() {
+                return Err(DiskError(format!("the record at position {} is damaged", self.position)));
+            }
+            self.position += self.fetched.len() as u64;
+        }
+        Ok(self.fetched.pop_front().map(|frame| frame.to_record()))
+    }
+}
