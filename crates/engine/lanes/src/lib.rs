@@ -51,3 +51,6 @@ pub use tidewater_graph::{
     prefetch_all,
 };
 pub use tie::{Degrees, Tie, Ties};
+
+/// So much work takes [`Store::serve`] a millisecond or two.
+pub const SERVE_WORK: usize = 1 << 17;

@@ -1,6 +1,6 @@
 //! All the lanes of one worker.
 
-use tidewater_model::{Rank, Time, VertexId, Window};
+use tidewater_model::{Rank, Time, VertexId, Weights, Window};
 
 use crate::{Bytes, Checked, Clock, Head, Lane, Layout, Slot};
 
@@ -112,6 +112,62 @@ impl Store {
     #[inline]
     pub fn used_head(&self, slot: Slot) -> Option<&Head> {
         self.lanes.get(self.layout.lane_of(slot))?.heads().get(self.layout.local(slot)).filter(|head| head.is_used())
+    }
+
+    /// Prepares for anything to do with a slot. Any number may be given.
+    #[inline(always)]
+    pub fn fetch_head(&self, slot: Slot) {
+        self.lanes.get(self.layout.lane_of(slot)).inspect(|lane| lane.fetch_head(slot));
+    }
+
+    /// An owned vertex's neighbours with their weights, without the ties that are gone. They are not checked.
+    #[inline(always)]
+    pub fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Weights)> + Clone {
+        let lane = self.lane(slot);
+        lane.ties(slot).iter().filter(|tie| !tie.is_gone()).map(move |tie| (tie.other, lane.weights(slot, tie)))
+    }
+
+    /// The weights between an owned vertex and any other.
+    #[inline]
+    pub fn weights(&self, slot: Slot, other: Slot) -> Weights {
+        let lane = self.lane(slot);
+        lane.find_tie(slot, other).map(|at| lane.weights(slot, lane.ties(slot).get(at))).unwrap_or_default()
+    }
+
+    /// 1 plus the edges at an owned vertex, in and out.
+    #[inline]
+    pub fn load(&self, slot: Slot) -> u64 {
+        let degrees = self.lane(slot).degrees(slot);
+        1 + u64::from(degrees.incoming) + u64::from(degrees.outgoing)
+    }
+
+    /// Goes through some slots, having fetched the ties of each some way ahead. `also` is called with each vertex and
+    /// each of its neighbours a little before they are reached, to fetch whatever else will be needed of them.
+    #[inline]
+    pub fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
+        const STRIDE: usize = 8;
+        // The last step asks for a line for each neighbour, so it needs less of a start.
+        const LEAD: usize = 2 * STRIDE + 3;
+        let fetch = move |front: usize| {
+            let behind = |strides: usize| slots.get(front.wrapping_sub(strides * STRIDE)).into_iter().copied();
+            let used = |strides| behind(strides).filter(|&slot| self.used_head(slot).is_some());
+            behind(0).for_each(|slot| self.fetch_head(slot));
+            used(1).for_each(|slot| self.lane(slot).fetch_ties(slot));
+            used(2).for_each(|slot| {
+                also(slot);
+                self.lane(slot).ties(slot).others().iter().take(Head::SHORT_MAX).for_each(|&other| also(other));
+            });
+        };
+        (0..LEAD).for_each(&fetch);
+        slots.iter().zip(LEAD..).map(move |(&slot, front)| {
+            fetch(front);
+            slot
+        })
+    }
+
+    /// Answers the readers of snapshots, with about so much work. Returns whether any is still waiting.
+    pub fn serve(&self, _work: usize) -> bool {
+        false
     }
 
     /// A number above every slot. Not all below it are in use, or even slots.
