@@ -92,7 +92,7 @@ pub const UNDO_BUGS: &[Bug] = &[
     Bug {
         name: "No undo record is made of a directory's entry",
         caught_in: REPAIR_TESTS,
-        file: "crates/engine/compute/src/shard/directory.rs",
+        file: "crates/engine/compute/src/directory/part.rs",
         find: "self.undo.record(|| (id, old));",
         replace: "",
     },

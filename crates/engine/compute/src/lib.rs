@@ -14,6 +14,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod cores;
+pub mod directory;
 pub mod exchange;
 pub mod lanes;
 mod limits;
@@ -25,5 +26,6 @@ pub mod rehearsal;
 pub mod repair;
 pub mod rounds;
 pub mod shard;
+mod sorting;
 
 pub use self::rounds::Catalog;

@@ -98,7 +98,7 @@ pub(crate) mod rounds_programs {
     pub(crate) const SLICES_MAX: usize = 16;
 }
 
-pub(crate) mod shard_directory {
+pub(crate) mod directory {
     /// New vertices stop joining a worker whose load is this many percent of the mean.
     pub(crate) const JOIN_LOAD_PERCENT_MAX: u64 = 104;
 }

@@ -9,8 +9,8 @@ use tidewater_placement::partitioner::{Batching, Hints, Mail, Messages, Partitio
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::ARC_BYTES;
 
+use crate::directory::RoutedUpdate;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::shard::RoutedUpdate;
 
 /// One worker's share of the edges that a plan is to be made for.
 ///

@@ -309,6 +309,12 @@ impl Inbox {
         self.sums.least(instance)
     }
 
+    /// Frees all but one channel's messages.
+    pub fn into_channel(mut self, channel: Channel) -> Self {
+        self.messages.retain(|message| message.channel == channel);
+        self
+    }
+
     /// The size of a channel's messages.
     pub fn bytes(&self, channel: Channel) -> u64 {
         self.messages(channel).map(|(_, body)| body.len() as u64).sum()

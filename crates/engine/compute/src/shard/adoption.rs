@@ -10,7 +10,7 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use super::routed::PackedPlace;
+use crate::directory::PackedPlace;
 use super::{Checksums, Shard};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::protect::ForeignPiece;
@@ -58,7 +58,7 @@ impl Shard {
         let homed = inbox.items::<VertexRef>(Channel::Moves).map_ok(|(_, vertex)| vertex.id).try_collect()?;
 
         let mut outbox = Outbox::of(Channel::Places, self.ask_for_lost_mirrors(peers));
-        outbox.add(Checksums::of(&self.partition, &self.directory));
+        outbox.add(Checksums::of(&self.partition.counts(), &self.directory));
         let questions = peers.exchange(outbox).await?;
         let checksums = questions.sum::<Checksums>();
         checksums.verify()?;

@@ -12,7 +12,7 @@ use tidewater_model::Time;
 use tidewater_protocol::error::EpochError;
 
 use super::compaction::Compactor;
-use super::routed::RoutedExpiry;
+use crate::directory::RoutedExpiry;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// Without a memory limit, a part may have one in so many of a worker's edges.

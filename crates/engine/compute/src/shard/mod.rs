@@ -3,13 +3,8 @@
 mod adoption;
 mod call_records;
 mod compaction;
-mod directory;
 mod expiry;
 pub mod fixtures;
-mod imports;
-mod invariants;
-mod mark_notes;
-mod routed;
 mod staging;
 mod terms;
 mod undo;
@@ -19,6 +14,7 @@ use std::ops::Range;
 
 use tidewater_graph::pieces::{Chunk, PieceWriter};
 use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Renumbering, Slot, VertexRef};
+use tidewater_host::Lanes;
 use tidewater_model::{Change, Inserts, Rank, Time, VertexId, Window};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, Signal};
@@ -26,16 +22,12 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::WorkerReport;
 
-pub use self::call_records::send_call_record;
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
-use self::directory::Directory;
 use self::expiry::Expiry;
-pub use self::invariants::Checksums;
-pub use self::mark_notes::MarkNotes;
-pub(crate) use self::routed::RoutedUpdate;
-pub use self::routed::address;
 use self::staging::Staging;
+use crate::directory::Directory;
+pub use crate::directory::{Checksums, MarkNotes, address, send_call_record};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// So many vertices have about a batch of neighbours.
@@ -88,7 +80,7 @@ impl Shard {
     pub fn new(peers: &Peers, graph: Graph) -> Self {
         Self {
             partition: Partition::new(graph, peers.epoch().settings.window.map(Window::new)),
-            directory: Directory::new(peers.epoch(), peers.rank()),
+            directory: Directory::new(peers.epoch(), peers.rank(), &Lanes::in_turn(1)),
             compactor: Compactor::new(peers),
             staging: None,
             met_conditions: Vec::new(),
@@ -163,34 +155,16 @@ impl Shard {
         times: Range<Time>,
     ) -> Result<(), EpochError> {
         let Self { partition, directory, compactor, staging, memory, met_conditions } = self;
-        let mut to_callers = SendBuffers::default();
-        let calls = call_records::received(&inbox)?;
-        let notes = mark_notes::received(&inbox)?;
-        updates::place_callees(directory, inbox, &mut to_callers, met_conditions)?;
-        let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
-
-        let mut outbox = Outbox::default();
+        let mut wave = directory.route(peers, inbox, rows, met_conditions).await?;
         if let Some(staging) = staging {
-            staging.vote(updates::has_removals(&inbox)?, &mut outbox);
+            staging.vote(wave.has_removals, &mut wave.outbox);
         }
-        outbox.post(Channel::Updates, updates::place_callers(directory, inbox)?);
-        let mut calls = call_records::address_to_owners(directory, calls)?;
-        let expiry = Expiry::begin(peers, partition, times, &mut outbox);
-        let inbox = match rows {
-            Some(rows) => {
-                outbox.post(Channel::Imported, imports::address_rows(peers, directory, rows, &mut calls).await?);
-                outbox.post(Channel::CallRecords, calls);
-                peers.exchange_in_bulk(outbox).await?
-            }
-            None => {
-                outbox.post(Channel::CallRecords, calls);
-                peers.exchange(outbox).await?
-            }
-        };
+        let expiry = Expiry::begin(peers, partition, times, &mut wave.outbox);
+        let inbox = wave.deliver(peers).await?;
 
         expiry.finish(peers, partition, compactor, &inbox).await?;
         let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
-        updates::apply_changes(partition, &inbox, &notes, met_conditions, staged.flatten(), memory)?;
+        updates::apply_changes(partition, &inbox, &wave.notes, met_conditions, staged.flatten(), memory)?;
         call_records::apply(partition, &inbox, memory)
     }
 
@@ -313,7 +287,7 @@ impl Shard {
 
     /// Adds this shard's share of the [`Checksums`] and the [`CompactionVotes`].
     pub fn report(&mut self, is_migrating: bool, outbox: &mut Outbox) {
-        outbox.add(Checksums::of(&self.partition, &self.directory));
+        outbox.add(Checksums::of(&self.partition.counts(), &self.directory));
         outbox.add(self.compactor.vote(&mut self.partition, is_migrating));
     }
 

@@ -20,7 +20,7 @@ impl Aggregate for Now {
 impl Shard {
     /// Goes by the term that `peers` have just begun, and sends the directory's entries that have another home in it.
     pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        outbox.post(Channel::Places, self.directory.hand_over(peers.epoch()));
+        self.directory.hand_over(peers.epoch(), outbox);
         if peers.is_leader() {
             outbox.add(Now(self.partition.stream_time().into()));
         }

@@ -1,10 +1,10 @@
 //! The checks that the graph must pass in every superstep, before anything is published.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::Partition;
+use tidewater_graph::Counts;
 use tidewater_protocol::error::EpochError;
 
-use super::directory::Directory;
+use super::Directory;
 use crate::exchange::Aggregate;
 
 /// Two independent accounts of the edges, and two of the vertices' owners.
@@ -24,8 +24,7 @@ impl Aggregate for Checksums {
 }
 
 impl Checksums {
-    pub(super) fn of(partition: &Partition, directory: &Directory) -> Self {
-        let counts = partition.counts();
+    pub(crate) fn of(counts: &Counts, directory: &Directory) -> Self {
         Self {
             edges_out: counts.checksum_out,
             edges_in: counts.checksum_in,

@@ -79,27 +79,27 @@ impl RoutedUpdate {
     }
 
     /// That number.
-    pub(super) fn condition(self) -> Option<u32> {
+    pub(crate) fn condition(self) -> Option<u32> {
         (self.time >> MARK_BITS).checked_sub(1)
     }
 
     /// The index of a mark's note.
-    pub(super) fn note(self) -> Option<usize> {
+    pub(crate) fn note(self) -> Option<usize> {
         ((self.weight >> MARK_BITS) as usize).checked_sub(1)
     }
 
     #[inline]
-    pub(super) fn ends(self) -> [VertexId; 2] {
+    pub(crate) fn ends(self) -> [VertexId; 2] {
         [self.src, self.dst]
     }
 
     #[inline]
-    pub(super) fn caller(self) -> Place {
+    pub(crate) fn caller(self) -> Place {
         self.caller.into()
     }
 
     #[inline]
-    pub(super) fn callee(self) -> Place {
+    pub(crate) fn callee(self) -> Place {
         self.callee.into()
     }
 
@@ -143,7 +143,7 @@ fn unpack_mark(packed: u32) -> Result<Option<Mark>, FormatError> {
 /// A [`Place`] whose second byte is zero on up to 128 workers.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-pub(super) struct PackedPlace(u16);
+pub(crate) struct PackedPlace(u16);
 
 impl From<Place> for PackedPlace {
     #[inline]
@@ -162,10 +162,10 @@ impl From<PackedPlace> for Place {
 /// An [`EdgeExpiry`] on its way to the callee's owner.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-pub(super) struct RoutedExpiry {
+pub(crate) struct RoutedExpiry {
     pub src: VertexId,
     pub dst: VertexId,
-    weight: u32,
+    pub weight: u32,
 }
 
 impl From<EdgeExpiry> for RoutedExpiry {

@@ -1,0 +1,162 @@
+//! A map from ids to places, in which a lookup costs one line of the cache.
+//!
+//! A library's hash map keeps its tags apart from its entries, and has no way to ask for either ahead of time. This is
+//! linear probing over entries that have parity. The hash is keyed, since outsiders choose the ids.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::{Checked, Place, VertexRef, prefetch};
+use tidewater_model::VertexId;
+use tidewater_model::hash::{TableKey, below, mix};
+
+const BUCKETS_MIN: usize = 16;
+/// How full the buckets are when they are made, and when they are made again.
+const FILL_PERCENT_MIN: usize = 56;
+const FILL_PERCENT_MAX: usize = 78;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Entry {
+    id: VertexId,
+    place: Place,
+    is_used: u8,
+}
+
+impl Entry {
+    #[inline]
+    fn place(self) -> Option<Place> {
+        (self.is_used != 0).then_some(self.place)
+    }
+}
+
+pub(super) struct PlaceTable {
+    buckets: Vec<Checked<Entry>>,
+    length: usize,
+    key: TableKey,
+    salt: u64,
+}
+
+impl PlaceTable {
+    /// Tables that hand entries to each other need different salts, or those would come in their buckets' order and pile up.
+    pub(super) fn new(salt: u64) -> Self {
+        Self { buckets: vec![Checked::default(); BUCKETS_MIN], length: 0, key: TableKey::default(), salt: mix(!salt) }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, id: VertexId) {
+        prefetch(&self.buckets[self.ideal(id)]);
+    }
+
+    #[inline]
+    pub(super) fn get(&self, id: VertexId) -> Option<Place> {
+        self.probe(id).1
+    }
+
+    /// Returns the place that it had.
+    #[inline]
+    pub(super) fn set(&mut self, id: VertexId, place: Option<Place>) -> Option<Place> {
+        let (bucket, old) = self.probe(id);
+        match (old, place) {
+            (None, None) => {}
+            (Some(_), None) => self.remove(bucket),
+            (_, Some(place)) => {
+                self.buckets[bucket] = Checked::new(Entry { id, place, is_used: 1 });
+                self.length += usize::from(old.is_none());
+                self.reserve(self.length);
+            }
+        }
+        old
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = VertexRef> {
+        let entries = self.buckets.iter().map(|bucket| bucket.get());
+        entries.filter_map(|entry| Some(VertexRef { id: entry.id, place: entry.place()? }))
+    }
+
+    /// Makes room for `count` ids in all.
+    #[inline]
+    pub(super) fn reserve(&mut self, count: usize) {
+        if count * 100 > self.buckets.len() * FILL_PERCENT_MAX {
+            self.rehash(count);
+        }
+    }
+
+    /// Gives back memory, if over half of the entries that it was made for have gone.
+    pub(super) fn shrink(&mut self) {
+        if self.buckets.len() > 2 * buckets_for(self.length) {
+            self.rehash(self.length);
+        }
+    }
+
+    #[cold]
+    fn rehash(&mut self, count: usize) {
+        let old = std::mem::replace(&mut self.buckets, vec![Checked::default(); buckets_for(count)]);
+        for checked in old.into_iter().filter(|checked| checked.get().is_used != 0) {
+            let (bucket, _) = self.probe(checked.get().id);
+            self.buckets[bucket] = checked;
+        }
+    }
+
+    /// The bucket that has an id, or would get it.
+    #[inline]
+    fn probe(&self, id: VertexId) -> (usize, Option<Place>) {
+        let mut bucket = self.ideal(id);
+        loop {
+            let entry = self.buckets[bucket].get();
+            if entry.is_used == 0 || { entry.id } == id {
+                return (bucket, entry.place());
+            }
+            bucket = self.after(bucket);
+        }
+    }
+
+    /// Later entries of the run move up, so that no tombstones pile up under churn.
+    fn remove(&mut self, mut hole: usize) {
+        let count = self.buckets.len();
+        let mut next = self.after(hole);
+        while let entry @ Entry { is_used: 1.., .. } = self.buckets[next].get() {
+            if (next + count - self.ideal(entry.id)) % count >= (next + count - hole) % count {
+                self.buckets[hole] = self.buckets[next];
+                hole = next;
+            }
+            next = self.after(next);
+        }
+        self.buckets[hole] = Checked::default();
+        self.length -= 1;
+    }
+
+    #[inline]
+    fn ideal(&self, id: VertexId) -> usize {
+        below(self.key.hash(id ^ self.salt), self.buckets.len())
+    }
+
+    #[inline]
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.buckets.len() { 0 } else { bucket + 1 }
+    }
+}
+
+fn buckets_for(count: usize) -> usize {
+    (count * 100 / FILL_PERCENT_MIN).max(BUCKETS_MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_plain_map_as_it_grows_and_shrinks() {
+        let (mut table, mut plain) = (PlaceTable::new(3), BTreeMap::new());
+        for step in 0..40_000 {
+            let (id, is_growing) = (mix(step) % 2_000, step / 10_000 % 2 == 0);
+            let place = (is_growing == (mix(!step) % 8 > 0)).then(|| Place::new(step as usize % 5, step % 7 == 0));
+            let old = place.map_or_else(|| plain.get(&id).copied(), |place| plain.insert(id, place));
+            plain.retain(|&other, _| other != id || place.is_some());
+            assert_eq!((table.set(id, place), table.get(id)), (old, place));
+            table.shrink();
+        }
+        assert_eq!(BTreeMap::from_iter(table.iter().map(|entry| (entry.id, entry.place))), plain);
+        assert!(table.buckets.len() < 1_500);
+    }
+}

@@ -1,0 +1,109 @@
+//! Getting what a worker has received to the lanes that it concerns, and going through it ahead of the cache.
+
+use bytemuck::Pod;
+use tidewater_host::{Lanes, Post};
+use tidewater_model::format::FormatError;
+
+use crate::exchange::{Channel, Inbox};
+
+/// So many items ahead, what they need is asked for. That keeps a core's memory requests in flight.
+const LEAD: usize = 12;
+/// Mail of more items than this is an import's or a backlog's, and its memory is not kept for the next wave.
+const KEPT_ITEMS_MAX: usize = 1 << 17;
+
+/// Goes through items twice at once. Each step has an item whose turn it is, and a later one to prefetch for.
+#[inline]
+pub(crate) fn ahead<T>(items: impl Iterator<Item = T> + Clone) -> impl Iterator<Item = (Option<T>, Option<T>)> {
+    let (mut later, mut items, mut waits) = (items.clone(), items, LEAD);
+    std::iter::from_fn(move || {
+        let next = later.next();
+        if waits > 0 && next.is_some() {
+            waits -= 1;
+            return Some((None, next));
+        }
+        Some((Some(items.next()?), next))
+    })
+}
+
+/// Empties a post that has been read.
+pub(crate) fn recycle<T>(post: &mut Post<T>, lanes: &Lanes) {
+    if post.len() > KEPT_ITEMS_MAX {
+        *post = Post::new(lanes);
+    }
+}
+
+/// Sorts the items of a channel by lane, and keeps their order otherwise.
+pub(crate) struct Sorter<T> {
+    lanes: Lanes,
+    post: Post<T>,
+}
+
+/// What a [`Sorter`] has sorted.
+pub(crate) struct Sorted<'a, T> {
+    sorter: &'a mut Sorter<T>,
+    /// A single lane reads the messages where they are.
+    messages: Vec<&'a [T]>,
+}
+
+impl<T: Pod + Send + Sync> Sorter<T> {
+    pub(crate) fn new(lanes: &Lanes) -> Self {
+        Self { lanes: lanes.clone(), post: Post::new(lanes) }
+    }
+
+    pub(crate) fn sort<'a>(
+        &'a mut self,
+        inbox: &'a Inbox,
+        channel: Channel,
+        lane_of: impl Fn(&T) -> usize + Sync,
+    ) -> Result<Sorted<'a, T>, FormatError> {
+        let Self { lanes, post } = self;
+        let mut messages = Vec::new();
+        let senders = post.senders();
+        if lanes.count() == 1 {
+            messages = inbox.plain_items(channel).collect::<Result<_, _>>()?;
+        } else if inbox.bytes(channel) > 0 {
+            lanes.try_each(senders, |lane, mail| {
+                for run in inbox.shared_plain_items(channel, lanes, lane) {
+                    run?.1.iter().for_each(|item| mail.send(lane_of(item), *item));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Sorted { sorter: self, messages })
+    }
+}
+
+impl<T> Sorted<'_, T> {
+    #[inline]
+    pub(crate) fn to(&self, lane: usize) -> impl Iterator<Item = &T> + Clone {
+        self.messages.iter().copied().chain(self.sorter.post.batches(lane)).flatten()
+    }
+
+    /// How many of a lane's items come from the [shares](Inbox::shared_plain_items) of the lanes before `sender`.
+    pub(crate) fn sent_before(&self, sender: usize, lane: usize) -> usize {
+        self.sorter.post.batches(lane).take(sender).map(<[T]>::len).sum()
+    }
+}
+
+impl<T> Drop for Sorted<'_, T> {
+    fn drop(&mut self) {
+        recycle(&mut self.sorter.post, &self.sorter.lanes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_item_is_seen_ahead_before_its_turn() {
+        for length in [0, 1, LEAD, LEAD + 1, 40] {
+            let (mut seen, mut turns) = (0, Vec::new());
+            for (item, next) in ahead(0..length) {
+                turns.extend(item.inspect(|&item| assert!(item < seen)));
+                seen += usize::from(next.is_some());
+            }
+            assert_eq!(turns, Vec::from_iter(0..length));
+        }
+    }
+}
