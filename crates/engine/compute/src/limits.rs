@@ -103,6 +103,11 @@ pub(crate) mod directory {
     pub(crate) const JOIN_LOAD_PERCENT_MAX: u64 = 104;
 }
 
+pub(crate) mod shard {
+    /// So many changes or arriving vertices take a few MiB at most, and a hundred times as long as a look at the memory.
+    pub(crate) const STEPS_BETWEEN_CHECKS: usize = 4096;
+}
+
 pub(crate) mod shard_staging {
     /// So many take a fifth of what the graph will, which is free until its values are computed.
     pub(crate) const ENDS_PER_VERTEX_MAX: usize = 4;

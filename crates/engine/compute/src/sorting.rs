@@ -25,7 +25,19 @@ pub(crate) fn ahead<T>(items: impl Iterator<Item = T> + Clone) -> impl Iterator<
     })
 }
 
-/// Empties a post that has been read.
+/// The same where an item takes two fetches, the second of which reads what the first has brought. Each step has the
+/// items for the first and the second, and the one whose turn it is.
+#[inline(always)]
+pub(crate) fn in_stages<T>(items: &[T]) -> impl Iterator<Item = [Option<&T>; 3]> {
+    const STRIDE: usize = 8;
+    let steps = 0..if items.is_empty() { 0 } else { items.len() + 2 * STRIDE };
+    steps.map(
+        #[inline(always)]
+        |front| [items.get(front), items.get(front.wrapping_sub(STRIDE)), items.get(front.wrapping_sub(2 * STRIDE))],
+    )
+}
+
+/// Frees a post that has been read, if it is large.
 pub(crate) fn recycle<T>(post: &mut Post<T>, lanes: &Lanes) {
     if post.len() > KEPT_ITEMS_MAX {
         *post = Post::new(lanes);

@@ -46,6 +46,7 @@ pub use graph::{Graph, MigratedVertex};
 pub use index::{CheckedIndex, IdIndex};
 pub use journal::{Entry, Journal};
 pub use neighbour::{EdgePair, Neighbour, Place};
+pub use note_counts::NoteCounts;
 pub use pages::Pages;
 pub use parity::{CheckBits, Checked, CrossChecked, ensure_parity};
 pub use partition::{

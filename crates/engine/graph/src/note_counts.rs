@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use tidewater_model::MarkNote;
 
+/// Running counts of some notes.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct NoteCounts {
+pub struct NoteCounts {
     long: u64,
     /// By [`MarkNote::token_hash`], each with its [weight](MarkNote::weight).
     by_token: Arc<BTreeMap<u64, u64>>,
@@ -14,7 +15,7 @@ pub(crate) struct NoteCounts {
 
 impl NoteCounts {
     /// Takes note that a vertex has another packed note. Either may be empty.
-    pub(crate) fn replace(&mut self, old: &[u8], new: &[u8]) {
+    pub fn replace(&mut self, old: &[u8], new: &[u8]) {
         for (packed, sign) in [(new, 1), (old, -1)] {
             let Some(note) = MarkNote::unpack(packed) else { continue };
             let weight = MarkNote::weight(packed).cast_signed();
@@ -27,11 +28,13 @@ impl NoteCounts {
         }
     }
 
-    pub(crate) fn long(&self) -> u64 {
+    /// How many are so long that they take the memory of two marks.
+    pub fn long(&self) -> u64 {
         self.long
     }
 
-    pub(crate) fn by_token(&self) -> impl Iterator<Item = (u64, u64)> {
+    /// How many marks each token has set, by its hash. Those with long notes count twice.
+    pub fn by_token(&self) -> impl Iterator<Item = (u64, u64)> {
         self.by_token.iter().map(|(&token, &count)| (token, count))
     }
 }

@@ -151,8 +151,8 @@ mod tests {
         for step in 0..40_000 {
             let (id, is_growing) = (mix(step) % 2_000, step / 10_000 % 2 == 0);
             let place = (is_growing == (mix(!step) % 8 > 0)).then(|| Place::new(step as usize % 5, step % 7 == 0));
-            let old = place.map_or_else(|| plain.get(&id).copied(), |place| plain.insert(id, place));
-            plain.retain(|&other, _| other != id || place.is_some());
+            let old = plain.remove(&id);
+            plain.extend(place.map(|place| (id, place)));
             assert_eq!((table.set(id, place), table.get(id)), (old, place));
             table.shrink();
         }

@@ -29,7 +29,7 @@ pub trait Movable {
     /// Its vertices and mirrors.
     type Graph: MovableGraph;
     /// What is computed from those, and travels with them.
-    type Programs;
+    type Programs: ?Sized;
 
     /// Its vertices and mirrors.
     fn graph(&self) -> &Self::Graph;

@@ -1,31 +1,14 @@
-//! Ending the calls that a move of stream time has passed, in parts that fit in memory.
-//!
-//! An ordinary superstep has one part, which travels with the wave's updates. After an outage most of the graph may
-//! end at once, and following each change would take more memory than the graph does. So a superstep that needs a
-//! second part becomes a full run, which keeps no account of changes.
+//! Ending the calls that a move of stream time has passed, in [parts](Unfinished) that fit in memory.
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, PendingExpiry};
 use tidewater_model::Time;
 use tidewater_protocol::error::EpochError;
 
 use super::compaction::Compactor;
-use crate::directory::RoutedExpiry;
-use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-
-/// Without a memory limit, a part may have one in so many of a worker's edges.
-const EDGES_PER_EXPIRED_EDGE: u64 = 4;
-
-/// How many workers have more calls to end.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Unfinished(u64);
-
-impl Aggregate for Unfinished {
-    const TAG: [u8; 4] = *b"xpry";
-}
+use crate::directory::{RoutedExpiry, Unfinished, expiry_part_edges_max};
+use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// One wave's expiry on one worker.
 pub(super) struct Expiry {
@@ -36,9 +19,7 @@ pub(super) struct Expiry {
 impl Expiry {
     /// Moves stream time, and puts the first part into `outbox`.
     pub(super) fn begin(peers: &Peers, partition: &mut Partition, times: Range<Time>, outbox: &mut Outbox) -> Self {
-        let share = partition.counts().edges_out / EDGES_PER_EXPIRED_EDGE;
-        let share = share.max(peers.epoch().settings.limits.full_run_updates_min);
-        let part_edges_max = share.min(peers.memory().expired_edges_max()).max(1) as usize;
+        let part_edges_max = expiry_part_edges_max(peers, partition.counts().edges_out);
         let mut expiry = Self { pending: partition.begin_advance(times), part_edges_max };
         // The superstep's earlier waves have used some of the same memory, with a change at each end of an edge.
         let changed_edges = partition.changes().weights.len() / 2;

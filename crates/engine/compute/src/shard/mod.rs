@@ -26,14 +26,13 @@ pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::expiry::Expiry;
 use self::staging::Staging;
-use crate::directory::Directory;
+use crate::directory::{Directory, load_report, post_conditions};
+use crate::limits::shard::STEPS_BETWEEN_CHECKS;
 pub use crate::directory::{Checksums, MarkNotes, address, send_call_record};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// So many vertices have about a batch of neighbours.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;
-/// So many changes or arriving vertices take a few MiB at most, and a hundred times as long as a look at the memory.
-const STEPS_BETWEEN_CHECKS: usize = 4096;
 
 /// The vertices that a worker owns, and the directory of those whose home it is.
 ///
@@ -273,16 +272,7 @@ impl Shard {
 
     /// This shard's size and cut, with what the placement policy has to add.
     pub fn load(&self, signal: Signal) -> LoadReport {
-        let counts = self.partition.counts();
-        LoadReport {
-            vertices: counts.vertices,
-            load: counts.load(),
-            edges: counts.edges_out,
-            cut_edges: counts.edges_cut,
-            mirrors: self.partition.index().used_count() as u64 - counts.owned_slots,
-            signal,
-            is_vacant: false,
-        }
+        load_report(&self.partition.counts(), self.partition.index().used_count(), signal)
     }
 
     /// Adds this shard's share of the [`Checksums`] and the [`CompactionVotes`].
@@ -293,9 +283,7 @@ impl Shard {
 
     /// Tells the leader which conditional marks have taken effect since the last call.
     pub fn report_conditions(&mut self, leader: Rank, outbox: &mut Outbox) {
-        let mut buffers = SendBuffers::default();
-        std::mem::take(&mut self.met_conditions).iter().for_each(|number| buffers.write(leader, number));
-        outbox.post(Channel::MetConditions, buffers);
+        post_conditions(std::mem::take(&mut self.met_conditions), leader, outbox);
     }
 
     /// Takes in every worker's load, which decides where the next superstep's new vertices may go.

@@ -1,21 +1,12 @@
 //! A shard's part in a change of term.
 
-use bytemuck::{Pod, Zeroable};
 use tidewater_model::Time;
 use tidewater_protocol::error::EpochError;
 
 use super::Shard;
 use super::compaction::Compactor;
-use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
-
-/// Stream time. Only the leader adds to it.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Now(u64);
-
-impl Aggregate for Now {
-    const TAG: [u8; 4] = *b"time";
-}
+use crate::directory::Now;
+use crate::exchange::{Channel, Inbox, Outbox, Peers};
 
 impl Shard {
     /// Goes by the term that `peers` have just begun, and sends the directory's entries that have another home in it.
