@@ -10,8 +10,8 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use crate::directory::PackedPlace;
 use super::{Checksums, Shard};
+use crate::directory::PackedPlace;
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::protect::ForeignPiece;
 use crate::repair::Adoption;

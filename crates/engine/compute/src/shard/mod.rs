@@ -26,10 +26,10 @@ pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::expiry::Expiry;
 use self::staging::Staging;
-use crate::directory::{Directory, load_report, post_conditions};
-use crate::limits::shard::STEPS_BETWEEN_CHECKS;
 pub use crate::directory::{Checksums, MarkNotes, address, send_call_record};
+use crate::directory::{Directory, load_report, post_conditions};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::limits::shard::STEPS_BETWEEN_CHECKS;
 
 /// So many vertices have about a batch of neighbours.
 const PREFETCH_VERTICES: usize = PREFETCH_BATCH / 8;

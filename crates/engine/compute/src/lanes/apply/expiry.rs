@@ -62,7 +62,8 @@ impl Ticking {
         for [_, near, now] in in_stages(&found) {
             near.inspect(|found| store.lane(found.callee).fetch_head(found.callee));
             let Some(&Found { caller, callee, ticks, lower_weight }) = now else { continue };
-            let [src, dst] = [caller, callee].map(|slot| OtherEnd { slot, vertex: store.head(slot).check().vertex_ref() });
+            let [src, dst] =
+                [caller, callee].map(|slot| OtherEnd { slot, vertex: store.head(slot).check().vertex_ref() });
             mail.send(lane.number(), Ending { slot: caller, other: dst, side: Side::Caller { ticks } });
             let (Some(weight), owner) = (lower_weight, dst.vertex.place.owner()) else { continue };
             if owner == ledger.rank {

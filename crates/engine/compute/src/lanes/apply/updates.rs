@@ -80,7 +80,8 @@ impl Editor<'_> {
     /// Finds or makes the slots of this lane's ends, and posts each in the place that its end has in the sender's mail.
     pub(super) fn admit_ends(&mut self, wave: Wave<'_>, slots: &mut Mail<Slot>) -> Result<(), EpochError> {
         let senders = wave.ends.batches(self.lane.number()).enumerate();
-        let vertices = Vec::from_iter(senders.flat_map(|(from, ends)| ends.iter().map(move |it| (from, it.vertices()[0]))));
+        let vertices =
+            Vec::from_iter(senders.flat_map(|(from, ends)| ends.iter().map(move |it| (from, it.vertices()[0]))));
         for (step, [far, near, now]) in in_stages(&vertices).enumerate() {
             far.inspect(|(_, vertex)| self.lane.fetch_bucket(vertex.id));
             near.inspect(|(_, vertex)| _ = self.lane.fetch_guess(vertex.id));
@@ -101,7 +102,8 @@ impl Editor<'_> {
         let (mut work, mut met_conditions) = (Vec::new(), Vec::new());
         for (from, ends) in wave.ends.batches(lane).enumerate() {
             let other = |end: &End| slots.between(end.other_lane.into(), from)[end.other_at as usize];
-            let owned = ends.iter().zip(slots.between(lane, from)).filter(|it| it.0.vertices()[0].place.owner() == rank);
+            let owned =
+                ends.iter().zip(slots.between(lane, from)).filter(|it| it.0.vertices()[0].place.owner() == rank);
             work.extend(owned.map(|(end, &slot)| (slot, other(end), end)));
         }
         for (step, [far, near, now]) in in_stages(&work).enumerate() {

@@ -8,9 +8,9 @@ use tidewater_lanes::Slot;
 use tidewater_model::{Change, Inserts, Time};
 use tidewater_protocol::error::EpochError;
 
+use super::Shard;
 use super::expiry::{self, Ending, Ticking};
 use super::updates::{self, End, Wave};
-use super::Shard;
 use crate::directory::{Addressed, RoutedCall, Unfinished, address, expiry_part_edges_max};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::sorting::{Sorter, recycle};
@@ -139,7 +139,8 @@ impl Shard {
         let channels = [Channel::Updates, Channel::Imported];
         let channels = &channels[..1 + usize::from(inbox.bytes(Channel::Imported) > 0)];
         for (number, &channel) in channels.iter().enumerate() {
-            lanes.try_each(ends.senders(), |lane, mail| updates::split((inbox, channel), (lanes, lane), layout, mail))?;
+            lanes
+                .try_each(ends.senders(), |lane, mail| updates::split((inbox, channel), (lanes, lane), layout, mail))?;
             let wave = Wave { ends, clock, notes: &addressed.notes, memory };
             self.edit(slots.senders(), |mut editor, slots| {
                 editor.end_calls(endings)?;
@@ -152,7 +153,7 @@ impl Shard {
                 if is_last {
                     editor.edit_activities(calls.to(lane), clock.now, memory)?;
                 }
-                Ok(met)
+                Ok::<_, EpochError>(met)
             })?;
             self.met_conditions.extend(met.into_iter().flatten());
         }

@@ -62,7 +62,8 @@ fn admit(
     answers: &mut Mail<(Slot, Whereabouts)>,
 ) -> Result<Vec<Slot>, EpochError> {
     let (number, mut slots) = (editor.lane.number(), Vec::new());
-    let neighbours = named.batches(number).enumerate().flat_map(|(from, all)| all.iter().map(move |&it| (Some(from), it)));
+    let neighbours =
+        named.batches(number).enumerate().flat_map(|(from, all)| all.iter().map(move |&it| (Some(from), it)));
     let vertices = Vec::from_iter(arriving.to(number).map(|&vertex| (None, vertex)).chain(neighbours));
     for [far, near, now] in in_stages(&vertices) {
         far.inspect(|(_, vertex)| editor.lane.fetch_bucket(vertex.id));

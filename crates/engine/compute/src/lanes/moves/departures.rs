@@ -62,7 +62,9 @@ fn pack(store: &Store, departing: &[Slot], ledger: &mut Ledger) -> (SendBuffers,
             match whereabouts {
                 Whereabouts::Staying => remains.staying.push(tie.other),
                 Whereabouts::Moving => {}
-                Whereabouts::Elsewhere => remains.unlinked.push(Link { mirror: tie.other, owned: slot, is_tied: false }),
+                Whereabouts::Elsewhere => {
+                    remains.unlinked.push(Link { mirror: tie.other, owned: slot, is_tied: false })
+                }
             }
             neighbours.push((other.vertex_ref(), edges));
         }
