@@ -3,7 +3,7 @@
 //! The activities of a few neighbouring slots lie end to end in a page, and a change replaces the whole page. So a clone
 //! shares whatever has not changed since, and a graph without activities has no pages.
 
-mod parts;
+pub(crate) mod parts;
 mod patch;
 
 use std::sync::Arc;

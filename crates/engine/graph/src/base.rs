@@ -8,13 +8,18 @@ mod columns;
 mod decoder;
 mod encoder;
 mod reverse_edges;
+mod writer;
 
 use tidewater_model::format::FormatError;
 
+pub use self::decoder::BaseReader;
 pub(crate) use self::decoder::{decode, slot_count};
 pub use self::encoder::Encoder;
+pub use self::writer::BaseWriter;
+pub use crate::activities::parts::{append_activity, take_activity};
 
-pub(crate) const MALFORMED: FormatError = FormatError::Malformed("graph");
+/// What is wrong with bytes that are no graph.
+pub const MALFORMED: FormatError = FormatError::Malformed("graph");
 
 #[cfg(test)]
 mod tests {

@@ -11,7 +11,7 @@
 
 mod activities;
 mod adjacency;
-mod base;
+pub mod base;
 mod bits;
 pub mod check;
 mod clock;

@@ -2,6 +2,7 @@
 
 mod activities;
 mod calls;
+mod copies;
 mod lists;
 mod mirrors;
 #[cfg(test)]
@@ -11,6 +12,8 @@ mod upkeep;
 use tidewater_model::{Mark, VertexId, Window};
 
 pub use self::calls::{Edit, Edited};
+use self::copies::Copies;
+pub(crate) use self::copies::PastLane;
 pub use self::upkeep::Bytes;
 use crate::arena::Arena;
 use crate::heavy::Heavy;
@@ -37,6 +40,7 @@ pub struct Lane {
     longs: LongLists,
     heavy: Heavy,
     activities: Arena<u64>,
+    copies: Copies,
     /// The next heads that an evacuation and the scrubbing will look at.
     evacuated: Option<usize>,
     scrubbed: usize,
@@ -56,6 +60,7 @@ impl Lane {
             longs: LongLists::default(),
             heavy: Heavy::default(),
             activities: Arena::new(),
+            copies: Copies::default(),
             evacuated: None,
             scrubbed: 0,
         }
@@ -168,7 +173,7 @@ impl Lane {
         assert!(head.is_used(), "a slot is freed once");
         self.make_mirror(slot);
         self.drop_list(slot);
-        self.before_head_changes(slot);
+        self.before_slot_is_freed(slot);
         self.index.remove(head.id, local);
         self.heads[local] = Head::default();
         self.free.push(local as u32);
@@ -256,13 +261,4 @@ impl Lane {
         self.edit_head(slot, |head| (head.id, head.place, head.flags) = (id, place, flag::USED));
         slot
     }
-
-    #[inline(always)]
-    fn before_head_changes(&mut self, _slot: Slot) {}
-
-    #[inline(always)]
-    fn before_ties_change(&mut self, _slot: Slot) {}
-
-    #[inline(always)]
-    fn before_stored_changes(&mut self, _slot: Slot) {}
 }

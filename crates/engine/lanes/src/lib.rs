@@ -23,6 +23,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arena;
+mod checkpoint;
 mod eight;
 mod head;
 mod heavy;
@@ -32,15 +33,20 @@ mod layout;
 mod long;
 mod patch;
 mod region;
+mod snapshot;
 mod store;
 mod table;
 mod tie;
 
+pub use checkpoint::{BaseEncoder, Loading};
 pub use eight::Eight;
 pub use head::{Head, flag};
 pub use lane::{Bytes, Edit, Edited, Lane};
 pub use layout::Layout;
 pub use region::{fetch, fetch_bytes};
+pub use snapshot::{
+    Answer, Excerpt, ExcerptVertex, FrozenTies, Needs, Request, SERVE_WORK, Snapshot, Vertices, Wanted,
+};
 pub use store::Store;
 pub use table::Table;
 // What both cores have in common, down to the bytes of a checkpoint.
@@ -51,6 +57,3 @@ pub use tidewater_graph::{
     prefetch, prefetch_all,
 };
 pub use tie::{Degrees, Tie, Ties};
-
-/// So much work takes [`Store::serve`] a millisecond or two.
-pub const SERVE_WORK: usize = 1 << 17;

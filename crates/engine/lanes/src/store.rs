@@ -2,6 +2,7 @@
 
 use tidewater_model::{Rank, Time, VertexId, Weights, Window};
 
+use crate::snapshot::Snapshots;
 use crate::{Bytes, Checked, Clock, Head, Lane, Layout, Slot};
 
 /// One worker's vertices, edges and mirrors.
@@ -10,6 +11,13 @@ pub struct Store {
     layout: Layout,
     lanes: Vec<Lane>,
     now: Checked<Time>,
+    pub(crate) snapshots: Snapshots,
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.snapshots.leave(std::mem::take(&mut self.lanes));
+    }
 }
 
 impl Store {
@@ -17,7 +25,7 @@ impl Store {
     pub fn new(rank: Rank, lane_count: usize, window: Option<Window>) -> Self {
         let layout = Layout::new(lane_count);
         let lanes = (0..lane_count).map(|number| Lane::new(number, layout, window)).collect();
-        Self { rank, layout, lanes, now: Checked::default() }
+        Self { rank, layout, lanes, now: Checked::default(), snapshots: Snapshots::default() }
     }
 
     /// The worker that this belongs to.
@@ -163,11 +171,6 @@ impl Store {
             fetch(front);
             slot
         })
-    }
-
-    /// Answers the readers of snapshots, with about so much work. Returns whether any is still waiting.
-    pub fn serve(&self, _work: usize) -> bool {
-        false
     }
 
     /// A number above every slot. Not all below it are in use, or even slots.

@@ -27,8 +27,7 @@ impl ActivityEncoder {
             let slot = self.next_slot;
             let activity = self.activities.get(slot);
             if !activity.bytes.is_empty() {
-                append(&mut part, &(note(slot, activity), activity.bytes.len()));
-                part.extend_from_slice(activity.bytes);
+                append_activity(&mut part, note(slot, activity), activity.bytes);
             }
             self.next_slot += 1;
             if (self.next_slot as usize).is_multiple_of(GROUP_SLOTS) {
@@ -40,11 +39,23 @@ impl ActivityEncoder {
     }
 }
 
+/// Adds a vertex's note and activity to a part.
+pub fn append_activity(part: &mut Vec<u8>, id: VertexId, bytes: &[u8]) {
+    append(part, &(id, bytes.len()));
+    part.extend_from_slice(bytes);
+}
+
+/// Takes them from the front of one.
+pub fn take_activity<'a>(part: &mut &'a [u8]) -> Result<(VertexId, &'a [u8]), FormatError> {
+    let (id, bytes): (VertexId, &[u8]) = take(part)?;
+    if bytes.len() <= StoredActivity::BYTES_MAX { Ok((id, bytes)) } else { Err(MALFORMED) }
+}
+
 /// Gives a graph that has been read the activities in one part.
 pub(crate) fn decode_part(graph: &mut Graph, mut part: &[u8]) -> Result<(), FormatError> {
     while !part.is_empty() {
-        let (id, bytes): (VertexId, &[u8]) = take(&mut part)?;
-        let slot = graph.index().slot(id).filter(|_| bytes.len() <= StoredActivity::BYTES_MAX).ok_or(MALFORMED)?;
+        let (id, bytes) = take_activity(&mut part)?;
+        let slot = graph.index().slot(id).ok_or(MALFORMED)?;
         graph.activities_mut().set(slot, StoredActivity::of(bytes));
     }
     Ok(())

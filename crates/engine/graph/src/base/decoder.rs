@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Rank, VertexId, Weights, Window};
+use tidewater_model::{Mark, Rank, VertexId, Weights, Window};
 
 use super::MALFORMED;
 use super::columns::{Column, Parts, Reader};
@@ -18,22 +18,17 @@ pub(crate) fn slot_count(first_part: &[u8]) -> Result<Slot, FormatError> {
 }
 
 pub(crate) fn decode(parts: Parts<'_>) -> Result<Graph, FormatError> {
-    let mut reader = Reader::new(parts);
-    let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
-    let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
-    let marks = read_marks(&mut reader, slot_count)?;
-    let mut owned = FixedBitSet::with_capacity(vertices.len());
-    owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
-
-    let (mut lists, mut outcome) = (ListDecoder::new(reader, &owned), Ok(()));
-    let adjacency = Adjacency::build(slot_count, |slot, list| {
+    let (mut reader, vertices, marked) = BaseReader::open_boxed(parts)?;
+    let (rank, mut marks, mut outcome) = (reader.rank, Marks::default(), Ok(()));
+    marked.into_iter().for_each(|(slot, mark)| marks.set(slot, Some(mark)));
+    let adjacency = Adjacency::build(vertices.len() as Slot, |slot, list| {
         if outcome.is_ok() {
-            outcome = lists.read(slot, list);
+            outcome = reader.read_list(slot, list);
         }
     });
-    let mut activity_parts = outcome.and(lists.reader.finish())?;
+    let mut activity_parts = outcome.and(reader.finish())?;
 
-    let owned = owned.ones().map(|slot| slot as Slot);
+    let owned = (0..).zip(&vertices).filter(|(_, vertex)| vertex.place.owner() == rank).map(|(slot, _)| slot);
     let mut graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
     if !are_distinct(&vertices, graph.index()) {
         return Err(MALFORMED);
@@ -43,24 +38,53 @@ pub(crate) fn decode(parts: Parts<'_>) -> Result<Graph, FormatError> {
     Ok(graph)
 }
 
-/// Reads the adjacency lists, in the order of their slots.
-struct ListDecoder<'a, 'parts> {
+/// A base whose vertices and marks have been read, with those. A vertex's number is its position among them.
+type Opened<'parts> = (BaseReader<'parts>, Vec<VertexRef>, Vec<(Slot, Mark)>);
+
+/// Reads a base's adjacency lists.
+pub struct BaseReader<'parts> {
     reader: Reader<'parts>,
+    rank: Rank,
     /// A bit for every slot.
-    owned: &'a FixedBitSet,
+    owned: FixedBitSet,
     reverse_edges: ReverseEdges,
     /// The list being read, before its times.
     weights: Vec<(Slot, Weights)>,
 }
 
-impl<'a, 'parts> ListDecoder<'a, 'parts> {
-    fn new(reader: Reader<'parts>, owned: &'a FixedBitSet) -> Self {
-        Self { reader, owned, reverse_edges: ReverseEdges::new(owned.len() as Slot), weights: Vec::new() }
+impl<'parts> BaseReader<'parts> {
+    /// Reads what comes before the lists. It asks for each part only once it has dropped the one before.
+    pub fn open<Part: AsRef<[u8]> + 'parts>(
+        parts: impl IntoIterator<Item = Part, IntoIter: 'parts>,
+    ) -> Result<Opened<'parts>, FormatError> {
+        Self::open_boxed(Box::new(parts.into_iter().map(|part| Box::new(part) as _)))
     }
 
+    fn open_boxed(parts: Parts<'parts>) -> Result<Opened<'parts>, FormatError> {
+        let mut reader = Reader::new(parts);
+        let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
+        let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
+        let marks = read_marks(&mut reader, slot_count)?;
+        let mut owned = FixedBitSet::with_capacity(vertices.len());
+        owned.extend((0..vertices.len()).filter(|&slot| vertices[slot].place.owner() == rank));
+        let reverse_edges = ReverseEdges::new(slot_count);
+        Ok((Self { reader, rank, owned, reverse_edges, weights: Vec::new() }, vertices, marks))
+    }
+
+    /// Whose base it is.
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    /// Once every list has been read, the parts that have the [activities](super::take_activity).
+    pub fn finish(self) -> Result<Parts<'parts>, FormatError> {
+        self.reader.finish()
+    }
+
+    /// Appends a vertex's neighbours, by their numbers. It must be asked for every vertex, in order.
     #[inline]
-    fn read(&mut self, slot: Slot, list: &mut Vec<Neighbour>) -> Result<(), FormatError> {
-        let Self { reader, owned, reverse_edges, weights } = self;
+    pub fn read_list(&mut self, slot: Slot, list: &mut Vec<Neighbour>) -> Result<(), FormatError> {
+        let Self { reader, owned, reverse_edges, weights, .. } = self;
         read_neighbours(reader, slot, owned.len() as Slot, weights)?;
         reverse_edges.reach(slot);
         for &(other, weights) in weights.iter().filter(|(other, _)| owned.contains(*other as usize)) {
@@ -90,12 +114,12 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
     Ok(VertexRef { id: VertexId::from(high) << u32::BITS | VertexId::from(low), place })
 }
 
-fn read_marks(reader: &mut Reader<'_>, slot_count: Slot) -> Result<Marks, FormatError> {
-    let mut marks = Marks::default();
+fn read_marks(reader: &mut Reader<'_>, slot_count: Slot) -> Result<Vec<(Slot, Mark)>, FormatError> {
+    let mut marks = Vec::new();
     for mark in Marks::KINDS {
         for _ in 0..reader.take(Column::Other)? {
             let slot = Some(reader.take(Column::Other)?).filter(|&slot| slot < slot_count).ok_or(MALFORMED)?;
-            marks.set(slot, Some(mark));
+            marks.push((slot, mark));
         }
     }
     Ok(marks)

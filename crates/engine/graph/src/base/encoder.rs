@@ -4,16 +4,15 @@ use std::ops::Range;
 
 use tidewater_model::Rank;
 
-use super::columns::{Column, Writer};
+use super::BaseWriter;
 use crate::activities::ActivityEncoder;
 use crate::adjacency::Adjacency;
 use crate::bits::Bits;
-use crate::clock::TimedWeight;
 use crate::counts::Sign;
-use crate::index::{Ids, SLOT_BITS};
+use crate::index::Ids;
 use crate::lists::Item;
 use crate::marks::Marks;
-use crate::{Checked, Counts, IdIndex, Neighbour, Place, Slot, VertexRef};
+use crate::{Checked, Counts, EdgePair, IdIndex, Neighbour, Place, Slot, VertexRef};
 
 /// Each slot's number in the base, which has no free slots. Every neighbour's is looked up, and at two bits a slot that
 /// seldom misses the cache.
@@ -54,7 +53,7 @@ impl DenseNumbers {
 
 /// Yields the parts of a base, and frees each page of adjacency lists once it is written.
 pub struct Encoder {
-    writer: Writer,
+    writer: BaseWriter,
     /// Of the marks and edges that have been written.
     written: Counts,
     ids: Ids,
@@ -63,8 +62,9 @@ pub struct Encoder {
     dense: DenseNumbers,
     unwritten: Range<Slot>,
     /// The list being written.
-    list: Vec<Neighbour>,
-    /// Its order, as numbers that sort quickly and end in positions.
+    list: Vec<(Slot, bool, EdgePair)>,
+    /// The same as it is stored, and its order, as numbers that sort quickly and end in positions.
+    unsorted: Vec<Neighbour>,
     order: Vec<u64>,
     activities: Option<ActivityEncoder>,
 }
@@ -80,20 +80,14 @@ impl Encoder {
         adjacency: Adjacency,
         part_bytes: usize,
     ) -> Self {
-        let (mut writer, mut written) = (Writer::new(part_bytes), Counts::default());
+        let (mut writer, mut written) = (BaseWriter::new(rank, index.used_count(), part_bytes), Counts::default());
         let dense = DenseNumbers::of(index);
-        writer.put(Column::Other, rank as u32);
-        writer.put(Column::Other, index.used_count() as u32);
         for slot in index.slots_from(0) {
-            write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize].get() });
+            writer.write_vertex(VertexRef { id: index.id(slot), place: places[slot as usize].get() });
         }
-        for mark in Marks::KINDS {
-            writer.put(Column::Other, marks.slots(mark).count() as u32);
-            for slot in marks.slots(mark) {
-                writer.put(Column::Other, dense.get(slot));
-                written.count_mark(Sign::ADD, index.id(slot), Some(mark));
-            }
-        }
+        let marked = || Marks::KINDS.into_iter().flat_map(|mark| marks.slots(mark).map(move |slot| (slot, mark)));
+        writer.write_marks(&Vec::from_iter(marked().map(|(slot, mark)| (dense.get(slot), mark))));
+        marked().for_each(|(slot, mark)| written.count_mark(Sign::ADD, index.id(slot), Some(mark)));
         let (ids, unwritten) = (index.ids().clone(), 0..index.slot_count());
         Self {
             writer,
@@ -104,6 +98,7 @@ impl Encoder {
             unwritten,
             dense,
             list: Vec::new(),
+            unsorted: Vec::new(),
             order: Vec::new(),
             activities: None,
         }
@@ -126,25 +121,20 @@ impl Encoder {
     }
 
     fn write_list(&mut self, slot: Slot) {
-        let Self { writer, written, ids, adjacency, owned, dense, list, order, .. } = self;
-        // In the order in which the decoder comes by them: those written here, and then those written at their other
-        // end.
-        let is_written = |neighbour: &Neighbour| (neighbour.other < slot) & owned.contains(neighbour.other);
-        list.clear();
-        adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
+        let Self { writer, written, ids, adjacency, owned, dense, list, unsorted, order, .. } = self;
+        unsorted.clear();
+        adjacency.iter(slot).for_each(|neighbour| unsorted.push(neighbour));
+        // Compaction puts neighbours close together, so the steps between them are small once they are sorted.
+        let key = |(it, position): (&Neighbour, u64)| u64::from(it.other.wrapping_sub(slot)) << u32::BITS | position;
         order.clear();
-        order.extend(list.iter().zip(0..).map(|(neighbour, position): (_, u64)| {
-            u64::from(is_written(neighbour)) << 63
-                | u64::from(neighbour.other.wrapping_sub(slot)) << SLOT_BITS
-                | position
-        }));
+        order.extend(unsorted.iter().zip(0..).map(key));
         order.sort_unstable();
-        let sorted = order.iter().map(|key| &list[(key % (1 << SLOT_BITS)) as usize]);
-        write_neighbours(writer, slot, sorted.clone().take(order.partition_point(|key| key >> 63 == 0)), dense);
-        for &Neighbour { other, edges } in sorted {
-            write_times(writer, edges.made);
+        list.clear();
+        for Neighbour { other, edges } in order.iter().map(|&key| unsorted[key as u32 as usize]) {
             written.count_edges(Sign::ADD, ids.get(slot), ids.get(other), edges, false);
+            list.push((dense.get(other), owned.contains(other), edges));
         }
+        writer.write_list(dense.get(slot), list);
     }
 }
 
@@ -163,53 +153,12 @@ impl Iterator for Encoder {
             }
             self.adjacency.release(slot);
         }
-        self.writer.take_part().or_else(|| {
+        self.writer.take_part(true).or_else(|| {
             self.activities.as_mut()?.next_part(|slot, activity| {
                 let id = self.ids.get(slot);
                 self.written.count_activity(Sign::ADD, id, activity);
                 id
             })
         })
-    }
-}
-
-fn write_vertex(writer: &mut Writer, VertexRef { id, place }: VertexRef) {
-    writer.put(Column::IdsLow, id as u32);
-    writer.put(Column::IdsHigh, (id >> u32::BITS) as u32);
-    writer.put(Column::Places, place.to_bits().into());
-}
-
-/// Compaction puts neighbours close together, so each is written as a step from the one before.
-fn write_neighbours<'a>(
-    writer: &mut Writer,
-    slot: Slot,
-    neighbours: impl ExactSizeIterator<Item = &'a Neighbour>,
-    dense: &DenseNumbers,
-) {
-    writer.put(Column::Degrees, neighbours.len() as u32);
-    let mut previous = dense.get(slot);
-    for neighbour in neighbours {
-        let (other, weights) = (dense.get(neighbour.other), neighbour.edges.weights());
-        writer.put(Column::Steps, other.wrapping_sub(std::mem::replace(&mut previous, other)));
-        writer.put(Column::Weights, weights.made);
-        writer.put(Column::Weights, weights.received);
-    }
-}
-
-/// A bit for each tick at which calls end. With none, a minute follows, and with several, their weights.
-fn write_times(writer: &mut Writer, made: TimedWeight) {
-    match made {
-        TimedWeight::Total { weight: 0, .. } => {}
-        TimedWeight::Total { minute, .. } => {
-            writer.put(Column::Ticks, 0);
-            writer.put(Column::Minutes, minute);
-        }
-        TimedWeight::ByTick(ring) => {
-            let ticks = ring.iter().rfold(0, |bits, &weight| bits << 1 | u32::from(weight > 0));
-            writer.put(Column::Ticks, ticks);
-            if ticks.count_ones() > 1 {
-                ring.into_iter().filter(|&weight| weight > 0).for_each(|weight| writer.put(Column::Counts, weight));
-            }
-        }
     }
 }

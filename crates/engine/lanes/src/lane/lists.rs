@@ -177,7 +177,7 @@ impl Lane {
     /// Sets one tie's count of common neighbours.
     #[inline(always)]
     pub fn set_common(&mut self, slot: Slot, at: usize, count: u8) {
-        self.before_ties_change(slot);
+        self.before_common_changes(slot);
         self.edit_meta(slot, at, 0xFF, count.into());
     }
 
@@ -189,11 +189,13 @@ impl Lane {
 
     /// Sets the count and the bits of every tie at once. `edit` is given each with its position.
     pub fn set_all_common_and_bits(&mut self, slot: Slot, mut edit: impl FnMut(usize, Tie) -> (u8, u16)) {
-        self.before_ties_change(slot);
         for at in 0..self.ties(slot).len() {
             let tie = self.ties(slot).get(at);
             let (common, bits) = edit(at, tie);
             let meta = bits & Tie::BITS | u16::from(common);
+            if common != tie.common() {
+                self.before_common_changes(slot);
+            }
             if meta != tie.meta & (Tie::BITS | 0xFF) {
                 self.edit_meta(slot, at, Tie::BITS | 0xFF, meta);
             }

@@ -21,7 +21,7 @@ pub(crate) struct Vertex {
     /// With their counts and bits.
     pub(crate) ties: BTreeMap<VertexId, (EdgePair, u8, u16)>,
     pub(crate) stored: Vec<u8>,
-    tied: BTreeSet<VertexId>,
+    pub(crate) tied: BTreeSet<VertexId>,
 }
 
 pub(crate) type Model = BTreeMap<VertexId, Vertex>;

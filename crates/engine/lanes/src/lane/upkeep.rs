@@ -56,7 +56,7 @@ impl Lane {
             lists: self.lists.live_bytes() + self.longs.bytes() + self.heavy.bytes(),
             activities: self.activities.live_bytes(),
             spare: self.lists.spare_bytes() + self.activities.spare_bytes(),
-            copies: 0,
+            copies: self.copies.bytes(),
         }
     }
 
