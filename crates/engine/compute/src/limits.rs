@@ -44,6 +44,16 @@ pub(crate) mod publish_history {
     pub(crate) const LEAPS_MAX: usize = 8192;
 }
 
+pub(crate) mod lanes_saved {
+    use super::Duration;
+
+    /// Readers of pins and bases get one part in this many of a busy computing thread's time.
+    pub(crate) const TIME_PER_SERVING: u32 = 10;
+    /// What they have not used is kept for them, up to this much. It is the longest that they delay a superstep at once.
+    pub(crate) const ALLOWANCE_MAX: Duration = Duration::from_millis(8);
+    pub(crate) const SERVINGS_MAX: usize = 64;
+}
+
 pub(crate) mod publish_pins {
     use super::Duration;
 
@@ -52,6 +62,9 @@ pub(crate) mod publish_pins {
     pub(crate) const GROWTH_BYTES_MIN: u64 = 16 << 20;
     /// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
     pub(crate) const FULL_AGE_MAX: Duration = Duration::from_secs(30);
+    /// An excerpt for an export or a scan has as many vertices and ties as so many pages have items. Under a backlog, only
+    /// a few are served in each superstep.
+    pub(crate) const EXCERPT_PAGES: usize = 8;
     /// So many activities are a few MiB at most.
     pub(crate) const WHOLE_ACTIVITIES_MAX: usize = 256;
 }

@@ -408,8 +408,9 @@ impl Graph {
         self.adjacency.lists()
     }
 
+    /// The window and stream time.
     #[inline]
-    pub(crate) fn clock(&self) -> Clock {
+    pub fn clock(&self) -> Clock {
         let length = self.window_length.get();
         Clock { window: (length > 0).then(|| Window::new(length)), now: self.now.get() }
     }

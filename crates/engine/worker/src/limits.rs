@@ -230,6 +230,8 @@ pub(crate) mod service {
 
     /// How long a watch is held before the reader is told that there is nothing new.
     pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(500);
+    /// So many questions about pins may hold excerpts at once, each of a few megabytes.
+    pub(crate) const EXCERPTS_MAX: usize = 8;
     /// A longer ranking is too much work for the network's thread, which supersteps need.
     pub(crate) const INLINE_RANKING_MAX: usize = 1000;
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
-use tidewater_compute::cores::{Core, CoreMaker, PagedCore};
+use tidewater_compute::cores::{Core, CoreMaker, PagedCore, Shape};
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
 use tidewater_host::Host;
 use tidewater_protocol::control::ControlState;
@@ -94,6 +94,7 @@ pub(crate) async fn recover(
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
     let (mut checkpoints, mut has_store_failed) = (kept.clone(), false);
+    let shape = Shape::of(cores.kind, peers);
     let (cutoff, (mut core, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
             // Once the log has been trimmed, nothing else can stand in for the store, so they are all tried again.
@@ -104,7 +105,7 @@ pub(crate) async fn recover(
             }
             break (0, start(peers, cores.empty(peers)?, Sequencer::default()));
         };
-        let started = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
+        let started = match Restored::read(&loader, checkpoint, peers, &shape, |stage| timer.end(stage)).await {
             Ok(Restored { graph, handover, sequencer }) => {
                 Some((start(peers, cores.open(peers, graph)?, sequencer), handover))
             }

@@ -102,6 +102,8 @@ impl ScanScheduler {
         let deadline = self.runtime.now() + if open_page.is_some() { PAGE_TIME } else { Duration::ZERO };
         let mut charge = Charge::new(&self.budget);
         loop {
+            let fetching = scanner.fetch(&*pins.renew(pin)?);
+            let fetched = fetching.await;
             let turn = self.turns.acquire().await;
             let permit = thread.acquire().await;
             // The pin is looked up for each turn, so that a long scan does not keep it from being evicted.
@@ -109,8 +111,14 @@ impl ScanScheduler {
             let runtime = Arc::clone(&self.runtime);
             let work = move || {
                 let began = runtime.now();
-                let mut steps = (0..TURN_STEPS_MAX).take_while(|&taken| taken == 0 || runtime.now() < began + TURN);
-                let has_more = steps.all(|_| step(&mut scanner, &pinned, &mut charge));
+                scanner.supply(&pinned, fetched);
+                let mut has_more = true;
+                for _ in (0..TURN_STEPS_MAX).take_while(|&taken| taken == 0 || runtime.now() < began + TURN) {
+                    has_more = step(&mut scanner, &pinned, &mut charge);
+                    if !has_more || scanner.is_waiting(&pinned) {
+                        break;
+                    }
+                }
                 drop(permit);
                 // A turn that overran was mostly kept waiting by supersteps, which is rest enough.
                 let rest = runtime.sleep((runtime.now() - began).min(2 * TURN));

@@ -19,7 +19,7 @@ use crate::WorkerState;
 use crate::alert_searches::AlertSearches;
 use crate::checks::call_back;
 use crate::limits::alert_searches::SEARCH_TIME;
-use crate::limits::service::{INLINE_RANKING_MAX, WATCH_HOLD};
+use crate::limits::service::{EXCERPTS_MAX, INLINE_RANKING_MAX, WATCH_HOLD};
 use crate::scans::ScanScheduler;
 
 pub(crate) struct WorkerService {
@@ -27,6 +27,8 @@ pub(crate) struct WorkerService {
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
     /// for the other, and checkpoints wait for neither.
     scans: Semaphore,
+    /// Held by a question for as long as it may have an excerpt of the graph.
+    excerpts: Semaphore,
     alert_searches: AlertSearches,
     queries: ScanScheduler,
 }
@@ -51,6 +53,7 @@ impl WorkerService {
         Self {
             worker: Arc::clone(worker),
             scans: Semaphore::new(1),
+            excerpts: Semaphore::new(EXCERPTS_MAX),
             alert_searches: AlertSearches::new(),
             queries: ScanScheduler::new(&worker.host.runtime, worker.config.memory_limit),
         }
@@ -171,9 +174,14 @@ impl WorkerService {
             }
             ToWorker::QueryPin { pin, query, reply } => {
                 // The pin is looked up afterwards, so that a question in the queue does not keep it from being evicted.
+                let _room = self.excerpts.acquire().await;
+                let Some(fetching) = pins.renew(pin).map(|pinned| pinned.fetch(&query)) else {
+                    return reply.with(None);
+                };
+                let fetched = fetching.await;
                 let permit = self.scans.acquire().await;
                 let Some(pinned) = pins.renew(pin) else { return reply.with(None) };
-                self.in_background(permit, move || pinned.answer(query)).await
+                self.in_background(permit, move || pinned.answer(query, fetched)).await
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What holds a worker's vertices and computes on them. There are two kinds, which give the same results bit for bit.
 
 mod paged;
+mod saving;
 pub(crate) mod scrubber;
 
 use std::convert::Infallible;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Counts, Graph, Journal, Partition};
+use tidewater_graph::{Counts, Journal, Partition};
 use tidewater_model::{Inserts, Rank, Time};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, MigrationStep, Policy};
@@ -17,6 +18,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Digests, PinId, ProgramSet, Summary};
 
 pub use self::paged::PagedCore;
+pub use self::saving::{Base, Encoded, Loaded, Replaying, Shape};
 use crate::Catalog;
 use crate::exchange::{Inbox, Outbox, Peers};
 use crate::migrate::{LastPlan, Migration, Moves};
@@ -54,14 +56,14 @@ pub struct CoreMaker {
 impl CoreMaker {
     /// A core with a share of the empty graph.
     pub fn empty(&self, peers: &Peers) -> Result<Box<dyn Core>, EpochError> {
-        self.open(peers, Graph::new(peers.rank()))
+        self.open(peers, Shape::of(self.kind, peers).empty(peers.rank()))
     }
 
     /// A core with a graph that has been loaded. It has no results, so its first superstep must be a full run.
-    pub fn open(&self, peers: &Peers, graph: Graph) -> Result<Box<dyn Core>, EpochError> {
-        match self.kind {
-            CoreKind::Paged => Ok(Box::new(PagedCore::new(self, peers, Shard::new(peers, graph)))),
-            CoreKind::Lanes => Err(EpochError::Inconsistent("the core of lanes cannot run a superstep yet")),
+    pub fn open(&self, peers: &Peers, graph: Loaded) -> Result<Box<dyn Core>, EpochError> {
+        match graph {
+            Loaded::Paged(graph) => Ok(Box::new(PagedCore::new(self, peers, Shard::new(peers, *graph)))),
+            Loaded::Lanes(_) => Err(EpochError::Inconsistent("the core of lanes cannot run a superstep yet")),
         }
     }
 }
@@ -93,7 +95,7 @@ pub trait Saveable: Send {
     fn journal(&mut self) -> &mut Journal;
 
     /// The graph as it is now, for a base that is saved in the background.
-    fn base(&mut self) -> Graph;
+    fn base(&mut self, part_bytes: usize) -> Base;
 
     /// Notes the new places of vertices that a recovery shares out.
     fn absorb_moves(&mut self, inbox: &Inbox) -> Result<(), EpochError>;

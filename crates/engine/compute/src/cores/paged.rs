@@ -14,11 +14,11 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Digests, PinId, ProgramSet, Summary};
 
 use super::scrubber::Scrubber;
-use super::{Core, CoreMaker, Holding, Saveable};
+use super::{Base, Core, CoreMaker, Holding, Saveable};
 use crate::exchange::{Channel, Inbox, Outbox, Peers};
 use crate::migrate::{Migration, Migrator, Moves};
 use crate::protect::Protector;
-use crate::publish::{Pins, Published, Publisher};
+use crate::publish::{HeldGraph, Pins, Published, Publisher};
 use crate::repair::adopt;
 use crate::rounds::{Programs, Publication};
 use crate::shard::{Checksums, CompactionVotes, Shard};
@@ -164,8 +164,8 @@ impl Saveable for Shard {
         Shard::journal(self)
     }
 
-    fn base(&mut self) -> Graph {
-        Graph::clone(self.partition())
+    fn base(&mut self, part_bytes: usize) -> Base {
+        Base::of_graph(Graph::clone(self.partition()), part_bytes)
     }
 
     fn absorb_moves(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
@@ -304,7 +304,9 @@ impl Core for PagedCore {
     }
 
     fn update_pins(&mut self, pins: &Pins, ids: &[PinId], staged: &Arc<Published>, replaced: Option<Digests>) {
-        pins.update(ids, staged, self.partition(), self.programs.handset_users(), replaced);
+        let hold =
+            || (HeldGraph::Paged(Box::new(self.partition().sealed_view())), self.programs.handset_users().cloned());
+        pins.update(ids, staged, self.partition().rank(), hold, replaced);
     }
 
     async fn tidy(&mut self) -> Result<(), EpochError> {

@@ -12,15 +12,15 @@ use tidewater_protocol::error::EpochError;
 
 use crate::limits::scrubber::PAUSE;
 
-/// So many slots and ends of edges are checked after each pause. A superstep may have to wait for that.
-const WORK: u64 = 50_000;
-
 pub(crate) struct Scrubber {
     runtime: Arc<dyn Runtime>,
     due: Duration,
 }
 
 impl Scrubber {
+    /// So many slots and ends of edges are checked after each pause. A superstep may have to wait for that.
+    pub(crate) const WORK: u64 = 50_000;
+
     pub(crate) fn new(runtime: &Arc<dyn Runtime>) -> Self {
         Self { runtime: Arc::clone(runtime), due: runtime.now() + PAUSE }
     }
@@ -29,13 +29,18 @@ impl Scrubber {
     /// `is_sound` checks so much more of it.
     pub(crate) async fn run(&mut self, mut is_sound: impl FnMut(u64) -> bool) -> Result<Infallible, EpochError> {
         loop {
-            if let Some(rest) = self.due.checked_sub(self.runtime.now()).filter(|rest| !rest.is_zero()) {
-                self.runtime.sleep(rest).await;
-            }
-            if !is_sound(WORK) {
+            self.turn().await;
+            if !is_sound(Self::WORK) {
                 return Err(EpochError::CorruptGraph);
             }
-            self.due = self.runtime.now() + PAUSE;
         }
+    }
+
+    /// Completes when more is to be checked.
+    pub(crate) async fn turn(&mut self) {
+        if let Some(rest) = self.due.checked_sub(self.runtime.now()).filter(|rest| !rest.is_zero()) {
+            self.runtime.sleep(rest).await;
+        }
+        self.due = self.runtime.now() + PAUSE;
     }
 }

@@ -8,6 +8,6 @@ mod seal;
 mod table;
 mod versions;
 
-pub use self::pins::{PINS_MAX, Pinned, Pins, Scanner};
+pub use self::pins::{Fetched, HeldGraph, PINS_MAX, Pinned, Pins, Scanner};
 pub use self::publisher::Publisher;
 pub use self::versions::{Published, ResultVersions};

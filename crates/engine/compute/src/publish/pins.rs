@@ -1,9 +1,11 @@
 //! One superstep, held still for reads that take a while or need the edges.
 //!
-//! Every worker pins the same superstep because the leader's plan says so. A pin costs only the pages that change while
+//! Every worker pins the same superstep because the leader's plan says so. A pin costs only what changes while
 //! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it is also
 //! evicted when memory is short.
 
+mod graph;
+mod questions;
 mod scanner;
 
 use std::cmp::Reverse;
@@ -14,18 +16,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidewater_graph::{Neighbour, Partition, SealedGraph, Slot};
 use tidewater_host::Runtime;
-use tidewater_model::{Edge, Position, Time, VertexId};
+use tidewater_lanes::{Excerpt, Slot, Vertices};
+use tidewater_model::{Position, Rank};
 use tidewater_protocol::memory::SHORT_PERCENT;
-use tidewater_protocol::results::{
-    Contact, Contacts, Cursor, Digests, PIN_LEASE, Page, PinId, PinnedQuery, Selection, VertexResult,
-};
+use tidewater_protocol::results::{Cursor, Digests, PIN_LEASE, Page, PinId, PinnedQuery, Selection, VertexResult};
 
+use self::graph::LastExcerpt;
+pub use self::graph::{Fetched, HeldGraph};
+use self::questions::{Questioned, request_for};
 pub use self::scanner::Scanner;
 use super::digest::share_of_digests;
 use super::versions::Published;
-use crate::limits::publish_pins::{FULL_AGE_MAX, GROWTH_BYTES_MIN, LEASE_CHECK_INTERVAL, WHOLE_ACTIVITIES_MAX};
+use crate::limits::publish_pins::{FULL_AGE_MAX, GROWTH_BYTES_MIN, LEASE_CHECK_INTERVAL};
 use crate::rounds::HandsetUsers;
 
 /// Enough for the budgets of several gateways. What pins cost is bounded by eviction, not by this.
@@ -34,7 +37,9 @@ pub const PINS_MAX: usize = 256;
 /// One worker's part of a pinned superstep.
 pub struct Pinned {
     published: Arc<Published>,
-    graph: SealedGraph,
+    rank: Rank,
+    graph: HeldGraph,
+    last_excerpt: LastExcerpt,
     handset_users: HandsetUsers,
     replaced: Option<Digests>,
 }
@@ -75,17 +80,18 @@ impl Pins {
         Self { runtime: Arc::clone(runtime), memory_limit, held: Mutex::default() }
     }
 
-    /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
+    /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`. `hold` is
+    /// called only if there are any.
     pub fn update(
         &self,
         ids: &[PinId],
         published: &Arc<Published>,
-        graph: &Partition,
-        handset_users: Option<&HandsetUsers>,
+        rank: Rank,
+        hold: impl FnOnce() -> (HeldGraph, Option<HandsetUsers>),
         replaced: Option<Digests>,
     ) {
         let summary = &published.summary;
-        let resident_bytes = summary.workers[published.table.layout().epoch.position(graph.rank())].needed_bytes();
+        let resident_bytes = summary.workers[published.table.layout().epoch.position(rank)].needed_bytes();
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
         if let Some(limit) = self.memory_limit {
             let pins = self.release_where(|_, held| held.made.must_be_evicted(now, limit, summary.is_memory_full));
@@ -94,10 +100,13 @@ impl Pins {
             }
         }
         if !ids.is_empty() {
+            let (graph, handset_users) = hold();
             let pinned = Arc::new(Pinned {
                 published: Arc::clone(published),
-                graph: graph.sealed_view(),
-                handset_users: handset_users.cloned().unwrap_or_default(),
+                rank,
+                graph,
+                last_excerpt: LastExcerpt::default(),
+                handset_users: handset_users.unwrap_or_default(),
                 replaced,
             });
             let held = || Held { pinned: Arc::clone(&pinned), made: now, lapses_at: now.at + PIN_LEASE };
@@ -154,41 +163,17 @@ impl Pinned {
         &self.published
     }
 
+    /// Gets what [`Pinned::answer`] needs of the graph. It may have to wait for the computing thread.
+    pub fn fetch(&self, query: &PinnedQuery) -> impl Future<Output = Fetched> + use<> {
+        self.last_excerpt.fetch(&self.graph, request_for(query, self.page_items_max()))
+    }
+
     /// This may scan the whole partition, so it must not run on the network's thread.
-    pub fn answer(&self, query: PinnedQuery) -> Bytes {
-        let (table, graph) = (&self.published.table, &self.graph);
+    pub fn answer(&self, query: PinnedQuery, fetched: Fetched) -> Bytes {
+        let table = &self.published.table;
         match query {
             PinnedQuery::Results { cursor: Cursor(first, _), reply } => {
                 reply.with(Some(self.page(self.homed_from(first).map(|slot| (Cursor(slot, 0), table.result(slot))))))
-            }
-            PinnedQuery::Edges { cursor, reply } => {
-                let page = self.page(self.edges_from(cursor));
-                ensure_whole(graph.is_stretch_whole(cursor.0..page.1.map_or(Slot::MAX, |next| next.0)));
-                reply.with(Some(page))
-            }
-            PinnedQuery::Owners { cursor: Cursor(first, _), reply } => {
-                let owned = graph.index().slots_from(first).filter(|&slot| graph.exists(slot));
-                reply.with(Some(self.page(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank()))))))
-            }
-            PinnedQuery::Marked { is_cleared, cursor: Cursor(first, _), reply } => {
-                let has_mark = |slot| if is_cleared { graph.is_cleared(slot) } else { graph.is_flagged(slot) };
-                let marked = graph.index().slots_from(first).filter(|&slot| graph.owns(slot) && has_mark(slot));
-                let page = self.page(marked.map(|slot| (Cursor(slot, 0), graph.id(slot))));
-                ensure_whole(page.1.is_some() || graph.are_marks_whole());
-                reply.with(Some(page))
-            }
-            PinnedQuery::Activities { cursor: Cursor(first, _), reply } => {
-                let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity(slot).totals()));
-                reply.with(Some(self.page(self.callers_from(first).map(row))))
-            }
-            PinnedQuery::PackedActivities { cursor: Cursor(first, _), reply } => {
-                let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity_bytes(slot).to_vec()));
-                let items_max = self.page_items_max().min(WHOLE_ACTIVITIES_MAX);
-                reply.with(Some(page(self.callers_from(first).map(row), items_max)))
-            }
-            PinnedQuery::WholeActivities { ids, reply } => {
-                let bytes = |&id| Some(graph.activity_bytes(graph.index().slot(id)?).to_vec());
-                reply.with(Some(ids.iter().take(WHOLE_ACTIVITIES_MAX).map(bytes).collect()))
             }
             PinnedQuery::HandsetUsers { handsets, reply } => {
                 reply.with(Some(handsets.into_iter().map(|handset| self.handset_users.ids(handset)).collect()))
@@ -197,42 +182,27 @@ impl Pinned {
             PinnedQuery::Select { selection, reply } => reply.with(Some(self.select(&selection).unwrap_or_default())),
             PinnedQuery::Ranking { program, reply } => reply.with(Some(table.ranking(program, usize::MAX))),
             PinnedQuery::RankedGroup { program, key, reply } => reply.with(Some(table.ranked_group(program, key))),
-            PinnedQuery::Contacts { ids, from, limit, reply } => {
-                let (mut work, work_max) = (0, self.page_items_max());
-                let page = ids.iter().map(|&id| self.contacts(id, from, limit)).take_while_inclusive(|contacts| {
-                    work += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
-                    work < work_max
-                });
-                let page = Vec::from_iter(page);
-                // Degrees alone are asked of very many vertices, whose edges need not be read for that.
-                self.check(if limit > 0 { &ids[..page.len()] } else { &[] });
-                reply.with(Some(page))
-            }
-            PinnedQuery::LastCalls { callers, callee, reply } => {
-                let times = callers.iter().map(|&caller| self.last_call(caller, callee)).collect();
-                self.check(&callers);
-                reply.with(Some(times))
-            }
-            PinnedQuery::Cleared { mut ids, reply } => {
-                ids.retain(|&id| graph.index().slot(id).is_some_and(|slot| graph.owns(slot) && graph.is_cleared(slot)));
-                reply.with(Some(ids))
-            }
-            PinnedQuery::Marks { ids, reply } => {
-                let marks = ids.into_iter().filter_map(|id| {
-                    let slot = graph.index().slot(id).filter(|&slot| graph.owns(slot))?;
-                    Some((id, graph.mark(slot)?, graph.mark_note(slot)))
-                });
-                reply.with(Some(marks.collect()))
-            }
             PinnedQuery::Scan { .. } => unreachable!("a scan goes in turns, through a `Scanner`"),
-            PinnedQuery::Digest { reply } => reply.with(Some(share_of_digests(table, graph.rank()))),
+            PinnedQuery::Digest { reply } => reply.with(Some(share_of_digests(table, self.rank))),
             PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),
+            query => self.answer_from_graph(query, fetched),
         }
     }
 
-    /// Checks the edges of vertices that have just been read.
-    fn check(&self, ids: &[VertexId]) {
-        ensure_whole(self.graph.are_whole(ids.iter().filter_map(|&id| self.graph.index().slot(id))));
+    fn answer_from_graph(&self, query: PinnedQuery, fetched: Fetched) -> Bytes {
+        let (rank, page_items_max) = (self.rank, self.page_items_max());
+        // A hub's contacts are read page by page too.
+        let is_read_again = |excerpt: &Excerpt| match excerpt.request().vertices {
+            Vertices::Listed(_) => excerpt.vertices().iter().any(|it| it.degrees.all as usize > page_items_max),
+            _ => true,
+        };
+        match (&self.graph, self.last_excerpt.open(fetched, is_read_again)) {
+            (HeldGraph::Paged(graph), _) => Questioned { graph: &**graph, rank, page_items_max }.answer(query),
+            (_, excerpt) => {
+                let excerpt = excerpt.expect("what a question needs has been fetched");
+                Questioned { graph: &*excerpt, rank, page_items_max }.answer(query)
+            }
+        }
     }
 
     fn page_items_max(&self) -> usize {
@@ -243,23 +213,10 @@ impl Pinned {
         page(items, self.page_items_max())
     }
 
-    /// The owned slots that have an activity, which can outlast their edges.
-    fn callers_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        let slots = self.graph.index().slots_from(first);
-        slots.filter(|&slot| !self.graph.activity(slot).is_empty() && self.graph.owns(slot))
-    }
-
     /// The table's slots, without the second copies.
     fn homed_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
         let (table, homes) = (&self.published.table, self.published.table.layout().epoch.homes());
-        table.slots_from(first).filter(move |&slot| homes.of(table.index().id(slot)) == self.graph.rank())
-    }
-
-    fn edges_from(&self, Cursor(first, skipped): Cursor) -> impl Iterator<Item = (Cursor, Edge)> {
-        self.graph.index().slots_from(first).flat_map(move |slot| {
-            let pairs = self.graph.edge_pairs(slot).enumerate().skip(if slot == first { skipped } else { 0 });
-            pairs.filter_map(move |(number, neighbour)| Some((Cursor(slot, number), self.graph.edge(slot, neighbour)?)))
-        })
+        table.slots_from(first).filter(move |&slot| homes.of(table.index().id(slot)) == self.rank)
     }
 
     /// It reads only the two columns, and keeps only the best so far: a scan takes its time from the supersteps' cores.
@@ -279,30 +236,6 @@ impl Pinned {
                 .map(|(_, _, slot)| table.result(slot))
                 .collect(),
         )
-    }
-
-    fn contacts(&self, id: VertexId, from: VertexId, limit: usize) -> Option<Contacts> {
-        let slot = self.graph.index().slot(id).filter(|&slot| self.graph.exists(slot))?;
-        let contact = |(id, other)| {
-            let edges = self.graph.edge_pair(slot, other);
-            Contact {
-                id,
-                calls: edges.weights(),
-                common: self.graph.common(slot, other),
-                last_called: self.graph.edge(slot, Neighbour { other, edges }).map(|it| it.time),
-            }
-        };
-        let mut contacts = Vec::new();
-        if limit > 0 {
-            let neighbours = self.graph.neighbours(slot).map(|(other, _)| (self.graph.id(other), other));
-            contacts.extend(neighbours.filter(|&(id, _)| id >= from).k_smallest(limit).map(contact));
-        }
-        Some(Contacts { degree: self.graph.degree(slot), in_degree: self.graph.in_degree(slot), contacts })
-    }
-
-    fn last_call(&self, caller: VertexId, callee: VertexId) -> Option<Time> {
-        let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
-        Some(self.graph.edge(slot, Neighbour { other, edges: self.graph.edge_pair(slot, other) })?.time)
     }
 }
 

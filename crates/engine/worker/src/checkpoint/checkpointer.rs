@@ -1,4 +1,4 @@
-//! One worker's side of saving. The superstep pays for a clone of page tables; the rest happens in the background.
+//! One worker's side of saving. The superstep pays for holding the graph still; the rest happens in the background.
 
 use std::sync::Arc;
 
@@ -118,7 +118,8 @@ impl Checkpointer {
         let base = self.base.as_ref().filter(|_| barrier.base.is_none());
         self.delta = Some(Upload::of_delta(writer(), shard.rank(), journal, sequencer, base));
         if barrier.base.is_some() {
-            self.base = Some(Upload::of_base(writer(), shard.base(), counts.seal()));
+            let base = shard.base(self.epoch.settings.limits.base_part_bytes);
+            self.base = Some(Upload::of_base(writer(), base, counts.seal()));
             self.delta_bytes_since_base = 0;
         }
     }
@@ -176,7 +177,6 @@ mod tests {
     use tidewater_compute::exchange::in_memory;
     use tidewater_compute::shard::Shard;
     use tidewater_compute::shard::fixtures::{cycle, insert};
-    use tidewater_graph::Graph;
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::settings::Settings;
 
@@ -215,11 +215,11 @@ mod tests {
     fn a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch() {
         for is_corrupt in [false, true] {
             let outcome = in_memory(1, Settings::default(), async move |mut peers| {
-                let (shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+                let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
                 let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
                 let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_corrupt));
                 let writer = Writer::new(host, peers.epoch(), barrier);
-                checkpointer.base = Some(Upload::of_base(writer, Graph::clone(shard.partition()), seal));
+                checkpointer.base = Some(Upload::of_base(writer, shard.base(1 << 20), seal));
                 host.runtime.sleep(Duration::from_secs(60)).await;
                 let first_part = tidewater_protocol::store::checkpoint_keys::key(
                     peers.epoch(),
@@ -268,9 +268,15 @@ mod tests {
             assert_eq!([progress.unsaved_deltas, progress.unsaved_bases, progress.gaps], [0; 3]);
 
             let checkpoint = Checkpoint { epoch: Arc::clone(peers.epoch()), base: 1, head: 2, cutoff: 0 };
-            let Restored { graph, .. } =
-                Restored::read(&Loader::new(peers.host(), peers.memory()), &checkpoint, &peers, drop).await?;
-            assert_eq!(Shard::new(&peers, graph).partition().counts(), shard.partition().counts());
+            let Restored { graph, .. } = Restored::read(
+                &Loader::new(peers.host(), peers.memory()),
+                &checkpoint,
+                &peers,
+                &Default::default(),
+                drop,
+            )
+            .await?;
+            assert_eq!(Shard::new(&peers, graph.into_graph()).partition().counts(), shard.partition().counts());
             Ok(())
         });
         outcome.unwrap();

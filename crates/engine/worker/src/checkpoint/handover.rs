@@ -182,9 +182,10 @@ mod tests {
             }
 
             let loader = Loader::new(peers.host(), peers.memory());
-            let Restored { graph, handover, .. } = Restored::read(&loader, &checkpoint, &peers, drop).await?;
+            let Restored { graph, handover, .. } =
+                Restored::read(&loader, &checkpoint, &peers, &Default::default(), drop).await?;
             drop(loader);
-            let mut shard = Shard::new(&peers, graph);
+            let mut shard = Shard::new(&peers, graph.into_graph());
             handover.unwrap().carry_out(&mut peers, &mut shard).await?;
             shard.build_directory(&mut peers).await?;
             reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_cluster::store::{Loss, read_again};
-use tidewater_graph::Graph;
+use tidewater_compute::cores::{Loaded, Shape};
 use tidewater_host::{Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
 use tidewater_protocol::control::Checkpoint;
@@ -48,8 +48,9 @@ impl<'a> Loader<'a> {
         &self,
         checkpoint: &Checkpoint,
         rank: Rank,
+        shape: &Shape,
         mut end_stage: impl FnMut(&'static str),
-    ) -> Result<Graph, EpochError> {
+    ) -> Result<Loaded, EpochError> {
         let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
         let part = |number| key(epoch, base, Kind::Base(rank, number));
         let parts = async {
@@ -66,7 +67,7 @@ impl<'a> Loader<'a> {
         let deltas_from = |first: usize| self.fetch_first_of(&keys[first..], at_once, self.memory.buffer_bytes_max());
         let (parts, mut deltas) = futures::try_join!(parts, deltas_from(0))?;
         end_stage("fetch");
-        let mut unpacking = Unpacking::of_base(parts, |bytes| self.memory.ensure_room(bytes))?;
+        let mut unpacking = Unpacking::of_base(parts, shape, |bytes| self.memory.ensure_room(bytes))?;
         end_stage("base");
         let mut replayed = 0;
         while !deltas.is_empty() {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tidewater_compute::cores::Shape;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Activity, Change, MarkNote, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
@@ -72,11 +73,11 @@ pub fn contents(
     for rank in checkpoint.epoch.ranks() {
         let parts = read(checkpoint.base, Kind::Base(rank, 0))?.part_count()?;
         let base = (0..parts).map(|part| read(checkpoint.base, Kind::Base(rank, part))).collect::<Result<_, _>>()?;
-        let mut unpacking = Unpacking::of_base(base, |_| Ok(()))?;
+        let mut unpacking = Unpacking::of_base(base, &Shape::Paged, |_| Ok(()))?;
         for barrier in checkpoint.base + 1..=checkpoint.head {
             unpacking.replay(read(barrier, Kind::Delta(rank))?)?;
         }
-        let graph = unpacking.finish(rank)?;
+        let graph = unpacking.finish(rank)?.into_graph();
         for slot in graph.owned() {
             let calls = graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now));
             calls.map(Change::Insert).map(Saved::Change).for_each(&mut visit);

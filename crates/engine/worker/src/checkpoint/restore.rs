@@ -1,7 +1,8 @@
 //! Sharing out a checkpoint among workers that need not be the ones that saved it.
 
+use tidewater_compute::cores::{Loaded, Shape};
 use tidewater_compute::exchange::Peers;
-use tidewater_graph::{Graph, VertexRef};
+use tidewater_graph::VertexRef;
 use tidewater_model::Rank;
 use tidewater_model::hash::Map;
 use tidewater_placement::Strategy;
@@ -16,7 +17,7 @@ use crate::leader::Sequencer;
 /// What one worker reads from a checkpoint.
 pub(crate) struct Restored {
     /// The partition that it takes over whole.
-    pub graph: Graph,
+    pub graph: Loaded,
     /// Those that it has read on behalf of others. Every worker has this if any partition is to be shared out.
     pub handover: Option<Handover>,
     /// Only meaningful on the leader.
@@ -29,6 +30,7 @@ impl Restored {
         loader: &Loader<'_>,
         checkpoint: &Checkpoint,
         peers: &Peers,
+        shape: &Shape,
         mut end_stage: impl FnMut(&'static str),
     ) -> Result<Self, EpochError> {
         let (epoch, homes) = (peers.epoch(), peers.homes());
@@ -47,15 +49,17 @@ impl Restored {
             _ => homes.of(mirror.id),
         };
 
-        let mut graph = Graph::new(peers.rank());
+        let mut graph = shape.empty(peers.rank());
         let mut handover = Handover::default();
         for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
-            let mut loaded = loader.graph(checkpoint, old_rank, &mut end_stage).await?;
-            match leftovers.binary_search(&position_of(old_rank)) {
-                _ if is_rehashed => handover.add_by_homes(loaded, &homes),
+            let leftover = leftovers.binary_search(&position_of(old_rank));
+            let shape = if is_rehashed || leftover.is_ok() { &Shape::Paged } else { shape };
+            let mut loaded = loader.graph(checkpoint, old_rank, shape, &mut end_stage).await?;
+            match leftover {
+                _ if is_rehashed => handover.add_by_homes(loaded.into_graph(), &homes),
                 Ok(position) => {
                     let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
-                    handover.add_in_pieces(loaded, line, reader_of, new_owner);
+                    handover.add_in_pieces(loaded.into_graph(), line, reader_of, new_owner);
                 }
                 Err(_) => {
                     loaded.reassign(peers.rank(), new_owner);

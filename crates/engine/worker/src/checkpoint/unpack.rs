@@ -6,6 +6,7 @@
 use std::io::Read;
 
 use bytes::Bytes;
+use tidewater_compute::cores::{Loaded, Replaying, Shape};
 use tidewater_graph::Graph;
 use tidewater_model::Rank;
 use tidewater_model::format::FormatError;
@@ -49,19 +50,19 @@ impl Compressed {
 
 /// One worker's graph, as of the last delta that has been replayed.
 pub(super) struct Unpacking<EnsureRoom> {
-    graph: Graph,
+    graph: Replaying,
     ensure_room: EnsureRoom,
 }
 
 impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     /// Reads a base. `ensure_room` is asked before each step, with the bytes that it takes if it is not a small one.
-    pub(super) fn of_base(parts: Vec<Compressed>, ensure_room: EnsureRoom) -> Result<Self, EpochError> {
+    pub(super) fn of_base(parts: Vec<Compressed>, shape: &Shape, ensure_room: EnsureRoom) -> Result<Self, EpochError> {
         let parts = parts.into_iter().enumerate().map(|(number, part)| {
             let part = part.into_part()?;
             let slots = if number == 0 { Graph::slot_count_in(&part)? } else { 0 };
             ensure_room(u64::from(slots) * LOADED_SLOT_BYTES).map(|()| part)
         });
-        let graph = itertools::process_results(parts, |parts| Graph::from_parts(parts))??;
+        let graph = itertools::process_results(parts, |parts| shape.read(parts))??;
         Ok(Self { graph, ensure_room })
     }
 
@@ -72,12 +73,12 @@ impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
             (self.ensure_room)(0)?;
             entries.drain(..self.graph.replay_start_of(&entries));
         }
-        Ok(self.graph.replay(&entries)?)
+        if entries.is_empty() { Ok(()) } else { Err(tidewater_graph::base::MALFORMED.into()) }
     }
 
     /// The graph, if the worker of this rank could have held it, and there is room to index it.
-    pub(super) fn finish(self, rank: Rank) -> Result<Graph, EpochError> {
-        (self.ensure_room)(u64::from(self.graph.index().slot_count()) * LOADED_SLOT_BYTES)?;
-        Ok(self.graph.checked(rank)?)
+    pub(super) fn finish(self, rank: Rank) -> Result<Loaded, EpochError> {
+        (self.ensure_room)(self.graph.slot_count() as u64 * LOADED_SLOT_BYTES)?;
+        Ok(self.graph.finish(rank)?)
     }
 }

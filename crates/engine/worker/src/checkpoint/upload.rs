@@ -8,7 +8,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, StreamExt};
 use serde::Serialize;
-use tidewater_graph::Graph;
+use tidewater_compute::cores::{Base, Encoded};
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
 use tidewater_model::Rank;
 use tidewater_model::format::append;
@@ -62,8 +62,8 @@ impl Upload {
     }
 
     /// It is never finished unless the graph turns out to have this seal.
-    pub(super) fn of_base(writer: Writer, graph: Graph, seal: u64) -> Self {
-        Self::spawn(writer, async move |writer| writer.save_base(graph, seal).await)
+    pub(super) fn of_base(writer: Writer, base: Base, seal: u64) -> Self {
+        Self::spawn(writer, async move |writer| writer.save_base(base, seal).await)
     }
 
     pub(super) fn is_pending(&self) -> bool {
@@ -143,8 +143,8 @@ impl Writer {
 
     /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Edges do not wait
     /// for the store, since the graph's pages would be held, and they are larger. Activities do, since theirs are not.
-    async fn save_base(&self, graph: Graph, seal: u64) {
-        let (rank, members) = (graph.rank(), &self.epoch.members);
+    async fn save_base(&self, base: Base, seal: u64) {
+        let (rank, members) = (base.rank(), &self.epoch.members);
         let on_this_machine =
             members.iter().filter(|member| member.machine == self.epoch.member(rank).machine).count() as u32;
         let (sender, mut parts) = mpsc::unbounded();
@@ -168,33 +168,25 @@ impl Writer {
             save(0, count, first).await;
             self.progress.parts.store(count, Ordering::Relaxed);
         };
-        join(self.encode(graph, seal, sender), storing).await;
+        join(self.encode(base, seal, sender), storing).await;
     }
 
     /// Each part comes with a receipt, which is dropped when the part is taken.
-    async fn encode(&self, graph: Graph, seal: u64, parts: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<()>)>) {
-        let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
-        let share = f64::from(RESTING_SLOTS_MAX) / f64::from(graph.index().slot_count().max(RESTING_SLOTS_MAX));
-        let mut began = runtime.now();
+    async fn encode(&self, mut base: Base, seal: u64, parts: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<()>)>) {
+        let share = f64::from(RESTING_SLOTS_MAX) / (base.slot_count() as f64).max(RESTING_SLOTS_MAX.into());
         let mut bytes = 0;
-        let mut encoder = runtime.offload(move || graph.into_parts(part_bytes)).await;
-        loop {
-            self.rest(((runtime.now() - began) * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
-            began = runtime.now();
-            let is_of_activities = encoder.has_given_all_edges();
-            let (part, rest) = runtime.offload(move || (encoder.next(), encoder)).await;
-            encoder = rest;
-            let Some(part) = part else { break };
-            bytes += part.len();
-            let (receipt, taking) = oneshot::channel();
-            parts.unbounded_send((part, receipt)).expect("parts are taken until the last");
-            if is_of_activities {
-                let waiting_since = runtime.now();
-                _ = taking.await;
-                began += runtime.now() - waiting_since;
+        while let Some(Encoded { parts: encoded, took, is_of_activities }) = base.step(&*self.host.runtime).await {
+            for part in encoded {
+                bytes += part.len();
+                let (receipt, taking) = oneshot::channel();
+                parts.unbounded_send((part, receipt)).expect("parts are taken until the last");
+                if is_of_activities {
+                    _ = taking.await;
+                }
             }
+            self.rest((took * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
         }
-        if encoder.seal() != seal {
+        if base.seal() != Some(seal) {
             self.progress.is_corrupt.store(true, Ordering::Relaxed);
             // While more parts may come, the first is not stored.
             std::future::pending::<()>().await;

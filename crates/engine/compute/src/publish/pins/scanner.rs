@@ -1,14 +1,18 @@
 //! One worker's part of a query: it reads a pinned superstep's rows into batches, and feeds them to a pipeline.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use tidewater_graph::{Graph, Slot};
+use tidewater_lanes::{Clock, Excerpt, Request, Slot, Vertices, Wanted};
 use tidewater_model::{Activity, CallKind, RecentCall, Time, Window};
 use tidewater_programs::ABSENT;
 use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
 use tidewater_scan::{Batch, Execution, Expr, OverBudget, Value};
 
-use super::{Pinned, ensure_whole};
+use super::graph::{PinnedGraph, Vertex};
+use super::{Fetched, HeldGraph, Pinned, ensure_whole};
+use crate::limits::publish_pins::EXCERPT_PAGES;
 
 /// A page is full when it has this many values for each item of an export's page.
 const VALUES_PER_ITEM: usize = 4;
@@ -36,6 +40,9 @@ pub struct Scanner {
     first: Cursor,
     /// Where the next step starts, if there are more rows.
     next: Result<Option<Cursor>, OverBudget>,
+    /// What it reads of a graph in lanes, and how many excerpts it has had.
+    excerpt: Option<Arc<Excerpt>>,
+    excerpt_count: usize,
 }
 
 impl Scanner {
@@ -52,7 +59,42 @@ impl Scanner {
             execution: Execution::new(&scan.pipeline),
             first: cursor,
             next: Ok(Some(cursor)),
+            excerpt: None,
+            excerpt_count: 0,
             scan,
+        }
+    }
+
+    /// Whether it must be given more of the graph before its next step.
+    pub fn is_waiting(&self, pinned: &Pinned) -> bool {
+        let is_beyond =
+            |cursor: Cursor| self.excerpt.as_ref().is_none_or(|it| it.next().is_some_and(|end| cursor.0 >= end));
+        matches!(pinned.graph, HeldGraph::Lanes(_))
+            && !matches!(self.scan.table, ScannedTable::Subscribers)
+            && !self.is_closing()
+            && matches!(self.next, Ok(Some(cursor)) if is_beyond(cursor))
+    }
+
+    /// Gets that, if it is waiting. Excerpts grow, so that a scan which soon ends has wasted little.
+    pub fn fetch(&self, pinned: &Pinned) -> impl Future<Output = Fetched> + use<> {
+        let cursor = self.next.as_ref().ok().copied().flatten().filter(|_| self.is_waiting(pinned));
+        let request = cursor.map(|Cursor(first, _)| Request {
+            vertices: self.scan.only.clone().map_or(Vertices::Owned, Vertices::Listed),
+            first,
+            wanted: match self.scan.table {
+                ScannedTable::EdgesByCaller | ScannedTable::EdgesByCallee => Wanted::CONTACTS,
+                ScannedTable::PlainCalls => Wanted { stored: true, ..Wanted::CONTACTS },
+                _ => Wanted::STORED,
+            },
+            items_max: pinned.page_items_max().saturating_mul(EXCERPT_PAGES.min(1 + 2 * self.excerpt_count)),
+        });
+        pinned.last_excerpt.fetch(&pinned.graph, request)
+    }
+
+    /// Takes what has been fetched. This may take a while.
+    pub fn supply(&mut self, pinned: &Pinned, fetched: Fetched) {
+        if let Some(excerpt) = pinned.last_excerpt.open(fetched, |excerpt| excerpt.next().is_some()) {
+            (self.excerpt, self.excerpt_count) = (Some(excerpt), self.excerpt_count + 1);
         }
     }
 
@@ -71,9 +113,13 @@ impl Scanner {
 
     fn read_batch(&mut self, pinned: &Pinned, cursor: Cursor) {
         let size = self.batch_rows.min(pinned.page_items_max());
-        let (batch, next) = match self.scan.table {
-            ScannedTable::Subscribers => self.read_results(pinned, cursor, size),
-            _ => self.read_graph(pinned, cursor, size),
+        let (batch, next) = match (&self.scan.table, &pinned.graph) {
+            (ScannedTable::Subscribers, _) => self.read_results(pinned, cursor, size),
+            (_, HeldGraph::Paged(graph)) => self.read_graph(pinned, &**graph, graph.index().slot_count(), cursor, size),
+            (_, HeldGraph::Lanes(snapshot)) => {
+                let excerpt = self.excerpt.as_deref().expect("a scan that is waiting takes no step");
+                self.read_graph(pinned, excerpt, snapshot.slot_count(), cursor, size)
+            }
         };
         self.next = self.execution.push(batch).map(|()| next);
         if self.has_local_groups && self.next.is_ok() && self.can_end_page() {
@@ -122,7 +168,7 @@ impl Scanner {
         let homes = table.layout().epoch.homes();
         let end = table.index().slot_count().min(first + size as Slot);
         let mut records = Vec::with_capacity(size);
-        records.extend(table.records(first..end).filter(|&(id, _)| homes.of(id) == pinned.graph.rank()));
+        records.extend(table.records(first..end).filter(|&(id, _)| homes.of(id) == pinned.rank));
         let batch = Batch::of_columns(records.len(), &self.columns, |number| match ResultColumn::numbered(number) {
             ResultColumn::Id => records.iter().map(|&(id, _)| id.into()).collect(),
             ResultColumn::Hops => vec![0; records.len()],
@@ -135,16 +181,22 @@ impl Scanner {
     }
 
     /// A batch ends with a vertex's last row, unless that vertex has many batches' worth.
-    fn read_graph(&self, pinned: &Pinned, cursor: Cursor, size: usize) -> (Batch, Option<Cursor>) {
-        let graph = &pinned.graph;
-        let count = self.scan.only.as_ref().map_or(graph.index().slot_count(), |ids| ids.len() as Slot);
+    fn read_graph(
+        &self,
+        pinned: &Pinned,
+        graph: &impl PinnedGraph,
+        slot_count: Slot,
+        cursor: Cursor,
+        size: usize,
+    ) -> (Batch, Option<Cursor>) {
+        let count = self.scan.only.as_ref().map_or(slot_count, |ids| ids.len() as Slot);
         // A vertex has about eight rows.
-        let end = count.min(cursor.0 + size.div_ceil(8) as Slot);
+        let end = graph.horizon().unwrap_or(count).min(cursor.0.saturating_add(size.div_ceil(8) as Slot));
         let (places, slots) = self.vertices(graph, cursor.0..end);
         let mut next = (end < count).then_some(Cursor(end, 0));
         let mut rows = Vec::with_capacity(2 * size);
         let mut finished = 0;
-        for (slot, place) in graph.prefetching(&slots, |slot| graph.index().prefetch_id(slot)).zip(places) {
+        for (slot, place) in graph.prefetching(&slots).zip(places) {
             if rows.len() >= 2 * size {
                 next = Some(Cursor(place, 0));
                 break;
@@ -152,7 +204,7 @@ impl Scanner {
             let skipped = if place == cursor.0 { cursor.1 } else { 0 };
             let wanted = skipped..skipped + VERTEX_BATCHES_MAX * size;
             let before = rows.len();
-            self.read_vertex(pinned, slot, wanted.clone(), &mut rows);
+            self.read_vertex(pinned, graph, slot, wanted.clone(), &mut rows);
             if rows.len() - before == wanted.len() {
                 next = Some(Cursor(place, wanted.end));
                 break;
@@ -165,13 +217,14 @@ impl Scanner {
     }
 
     /// The owned vertices at some places of the scan that pass the vertex filter: their places, and their slots.
-    fn vertices(&self, graph: &Graph, places: std::ops::Range<Slot>) -> (Vec<Slot>, Vec<Slot>) {
-        let slot_at = |place: Slot| match &self.scan.only {
-            Some(ids) => graph.index().slot(ids[place as usize]),
-            None => Some(place),
+    fn vertices(&self, graph: &impl PinnedGraph, places: Range<Slot>) -> (Vec<Slot>, Vec<Vertex>) {
+        let mut vertices = match &self.scan.only {
+            Some(ids) => {
+                let listed = places.filter_map(|place| Some((place, graph.listed(place, ids[place as usize])?)));
+                Vec::from_iter(listed.filter(|&(_, vertex)| graph.owns(vertex)))
+            }
+            None => Vec::from_iter(graph.owned_in(places)),
         };
-        let owned = places.filter_map(|place| Some((place, slot_at(place).filter(|&slot| graph.owns(slot))?)));
-        let mut vertices = Vec::from_iter(owned);
         for condition in &self.vertex_filter {
             let ids = |_| vertices.iter().map(|&(_, slot)| Value::from(graph.id(slot))).collect();
             let batch = Batch::of_columns(vertices.len(), &[self.scan.table.vertex_column()], ids);
@@ -183,8 +236,14 @@ impl Scanner {
     }
 
     /// Appends the `wanted` of one vertex's rows.
-    fn read_vertex(&self, pinned: &Pinned, slot: Slot, wanted: std::ops::Range<usize>, rows: &mut Vec<GraphRow>) {
-        let graph = &pinned.graph;
+    fn read_vertex<G: PinnedGraph>(
+        &self,
+        pinned: &Pinned,
+        graph: &G,
+        slot: Vertex,
+        wanted: Range<usize>,
+        rows: &mut Vec<GraphRow>,
+    ) {
         let id = graph.id(slot);
         let last_column = self.columns.last().copied().unwrap_or(0);
         match self.scan.table {
@@ -213,26 +272,36 @@ impl Scanner {
                 rows.extend(capped.map(|(kind, _)| [id, kind, 0, 0, 0, 0]));
             }
             ScannedTable::PlainCalls => {
-                let latest = latest_plain_call(pinned, slot).into_iter().skip(wanted.start).take(wanted.len());
+                let latest = latest_plain_call(pinned, graph, slot).into_iter().skip(wanted.start).take(wanted.len());
                 rows.extend(latest.map(|latest| [id, 1, latest.into(), 0, 0, 0]));
             }
             ScannedTable::EdgesByCallee => {
                 let callers = graph.neighbours(slot).filter(|(_, weights)| weights.received > 0);
                 let callers = callers.skip(wanted.start).take(wanted.len());
-                rows.extend(callers.map(|(other, weights)| [graph.id(other), id, weights.received.into(), 0, 0, 0]));
+                rows.extend(
+                    callers.map(|(other, weights)| [graph.other_id(other), id, weights.received.into(), 0, 0, 0]),
+                );
             }
             ScannedTable::EdgesByCaller if last_column < edge_columns::TIME => {
                 let callees = graph.neighbours(slot).filter(|(_, weights)| weights.made > 0);
                 let callees = callees.skip(wanted.start).take(wanted.len());
-                rows.extend(callees.map(|(other, weights)| [id, graph.id(other), weights.made.into(), 0, 0, 0]));
+                rows.extend(callees.map(|(other, weights)| [id, graph.other_id(other), weights.made.into(), 0, 0, 0]));
             }
             ScannedTable::EdgesByCaller => {
-                let callees = graph.edge_pairs(slot).filter(|neighbour| neighbour.edges.weights().made > 0);
-                rows.extend(callees.skip(wanted.start).take(wanted.len()).map(|neighbour| {
-                    let edge = graph.edge(slot, neighbour).expect("calls were made");
-                    let is_first_read = last_column == edge_columns::FIRST_TIME;
-                    let first_time = is_first_read.then(|| graph.first_call(slot, neighbour)).flatten();
-                    [id, edge.dst, edge.weight.into(), edge.time.into(), first_time.map_or(ABSENT, u64::from), 0]
+                let (clock, is_first_read) = (graph.clock(), last_column == edge_columns::FIRST_TIME);
+                let callees = graph.edge_pairs(slot).filter(|(_, edges)| edges.weights().made > 0);
+                rows.extend(callees.skip(wanted.start).take(wanted.len()).map(|(other, edges)| {
+                    let time = clock.latest(id, edges.made).expect("calls were made");
+                    // Without a window, only the latest call's time is kept.
+                    let first = (is_first_read && clock.window.is_some()).then(|| clock.calls(id, edges.made)[0].1);
+                    [
+                        id,
+                        graph.other_id(other),
+                        edges.made.weight().into(),
+                        time.into(),
+                        first.map_or(ABSENT, u64::from),
+                        0,
+                    ]
                 }));
             }
         }
@@ -261,8 +330,8 @@ fn omitted_calls(activity: Activity<'_>, now: Time) -> impl Iterator<Item = (boo
 }
 
 /// The time of a caller's latest call without fields, rounded down: its edges then count more than its bucket does.
-fn latest_plain_call(pinned: &Pinned, slot: Slot) -> Option<Time> {
-    let (graph, now) = (&pinned.graph, pinned.published.summary.stream_time.time);
+fn latest_plain_call<G: PinnedGraph>(pinned: &Pinned, graph: &G, slot: Vertex) -> Option<Time> {
+    let now = pinned.published.summary.stream_time.time;
     let records = || graph.activity(slot).buckets().map(|(start, bucket)| (start, bucket.records()));
     let made: u64 = graph.neighbours(slot).map(|(_, weights)| u64::from(weights.made)).sum();
     if made <= records().map(|(_, count)| count).sum() {
@@ -270,8 +339,10 @@ fn latest_plain_call(pinned: &Pinned, slot: Slot) -> Option<Time> {
     }
     let window = pinned.published.table.layout().epoch.settings.window.map(Window::new);
     let mut plain = BTreeMap::<Time, u64>::new();
-    for calls in graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now)) {
-        *plain.entry(calls.time).or_default() += u64::from(calls.weight);
+    for (weight, time) in
+        graph.edge_pairs(slot).flat_map(|(_, edges)| Clock { window, now }.calls(graph.id(slot), edges.made))
+    {
+        *plain.entry(time).or_default() += u64::from(weight);
     }
     for (start, count) in records() {
         plain.entry(start).and_modify(|calls| *calls = calls.saturating_sub(count));
@@ -281,8 +352,6 @@ fn latest_plain_call(pinned: &Pinned, slot: Slot) -> Option<Time> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use itertools::Itertools;
     use tidewater_model::{Change, Edge, VertexId};
     use tidewater_protocol::results::Summary;
@@ -307,7 +376,9 @@ mod tests {
             let published = publisher.stage(&Arc::new(Summary::default()), &inbox)?;
             Ok(Pinned {
                 published,
-                graph: shard.partition().sealed_view(),
+                rank: peers.rank(),
+                graph: HeldGraph::Paged(Box::new(shard.partition().sealed_view())),
+                last_excerpt: Default::default(),
                 handset_users: Default::default(),
                 replaced: None,
             })
