@@ -25,6 +25,8 @@ mod offline;
 pub mod rules;
 mod status;
 mod store;
+#[cfg(test)]
+mod tests;
 mod voter;
 mod wire;
 

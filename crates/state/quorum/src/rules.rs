@@ -54,7 +54,7 @@ pub enum Standing {
         /// The committed entry that shows this.
         marker: Point,
     },
-    /// An operator has said that it is to count as sure.
+    /// An operator has said that it is to count as sure. It still gives way to any longer log that is up.
     Vouched,
 }
 
@@ -100,10 +100,10 @@ pub fn majority(seats: usize) -> usize {
 pub fn weigh(standing: Standing, last_marker: Point, has_waited: bool) -> Weight {
     match standing {
         Standing::Empty | Standing::Damaged => Weight::Blank,
-        Standing::Vouched => Weight::Sure,
+        Standing::Vouched if has_waited => Weight::Sure,
         Standing::Sure { marker } if marker == last_marker => Weight::Sure,
         Standing::Sure { .. } | Standing::InDoubt if has_waited => Weight::InDoubt,
-        Standing::Sure { .. } | Standing::InDoubt => Weight::Early,
+        Standing::Sure { .. } | Standing::InDoubt | Standing::Vouched => Weight::Early,
     }
 }
 

@@ -17,7 +17,7 @@ use crate::wire::{Answer, CALL, Call, ENVELOPE, Envelope, cluster_tag};
 /// The two logs are two Raft groups, so control records do not queue behind updates, and each is trimmed by itself.
 pub struct Voter {
     cluster: u64,
-    groups: PerLog<Arc<Group>>,
+    pub(crate) groups: PerLog<Arc<Group>>,
     _tasks: Vec<Task>,
 }
 
@@ -67,11 +67,11 @@ impl Voter {
     /// Has this voter count as sure, on an operator's word, until it restarts or has caught up. If its disk does lack
     /// something that was committed, that may be lost.
     pub fn vouch(&self) -> Result<(), String> {
-        LogName::BOTH.into_iter().try_for_each(|log| {
-            self.groups[log]
-                .with(|node| node.vouch())
-                .unwrap_or_else(|| Err("the voter cannot use its disk yet".into()))
-        })
+        LogName::BOTH.into_iter().try_for_each(|log| self.vouch_for(log))
+    }
+
+    pub(crate) fn vouch_for(&self, log: LogName) -> Result<(), String> {
+        self.groups[log].with(|node| node.vouch()).unwrap_or_else(|| Err("the voter cannot use its disk yet".into()))
     }
 
     /// How one log is doing here.

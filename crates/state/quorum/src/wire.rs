@@ -69,6 +69,8 @@ pub struct Envelope {
     pub echo: u64,
     /// It answers a stranger, and is not to be answered in turn.
     pub is_reply: bool,
+    /// In a greeting, where the sender reaches each seat. So two replacements find each other.
+    pub reached: Vec<Option<Address>>,
     pub body: Option<Body>,
 }
 

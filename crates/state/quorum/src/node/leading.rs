@@ -18,6 +18,11 @@ impl Node {
         self.leads() && self.committed() >= self.tally.opening && self.origin() != 0
     }
 
+    #[cfg(test)]
+    pub fn term_led(&self) -> Option<u64> {
+        self.leads().then_some(self.raft.term)
+    }
+
     /// The answer comes once the record is committed. It is cancelled if this voter stops leading first.
     pub fn append(&mut self, id: RecordId, after: Position, payload: &[u8]) -> oneshot::Receiver<Answer> {
         let (writer, answer) = oneshot::channel();

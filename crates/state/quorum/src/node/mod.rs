@@ -11,7 +11,7 @@ mod repeats;
 mod report;
 mod timer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
@@ -32,7 +32,7 @@ use crate::store::{Batch, Store, log_name};
 use crate::wire::{Answer, Body, Envelope, Kind, Profile, cluster_tag, raft_id};
 
 const HEARTBEAT_TICKS: u64 = 3;
-/// Every voter tells every other of itself at least this often.
+/// Every voter tells every other of itself this often.
 const GREETING_TICKS: u64 = 10;
 const SAVE_TICKS: u64 = 100;
 /// A voter whose disk has not finished a write for this long falls silent, so that nobody waits for it.
@@ -52,8 +52,8 @@ pub struct Node {
     now: u64,
     raft: Raft<Store>,
     peers: Vec<Option<Peer>>,
-    /// When each seat was last sent anything.
-    sent_at: Vec<u64>,
+    /// When each seat was last greeted.
+    greeted_at: Vec<u64>,
     tally: Tally,
     timer: ElectionTimer,
     repeats: Repeats,
@@ -102,7 +102,7 @@ impl Node {
             now: 0,
             raft: Raft::new(&settings, store, &logger).expect("the settings are valid"),
             peers: (0..seats).map(|_| None).collect(),
-            sent_at: vec![0; seats],
+            greeted_at: vec![0; seats],
             tally: Tally::new(first_term, StateRole::Follower, seats, 0),
             timer: ElectionTimer::new(start, config.seat),
             repeats,
@@ -196,7 +196,7 @@ impl Node {
         }
         self.open_gate();
         for seat in self.others() {
-            if self.now >= self.sent_at[seat] + GREETING_TICKS {
+            if self.now >= self.greeted_at[seat] + GREETING_TICKS {
                 self.greet(seat);
             }
         }
@@ -218,6 +218,7 @@ impl Node {
         let is_due = self.timer.tick(self.room() != Room::Ample || self.standing().is_blank());
         // Raft lets a lone voter lead unasked, and requires of any leader that its log is synced.
         let is_barred = rules::sits_out(self.standing(), self.store().end())
+            || (self.store().last() == 0 && self.origin() == 0 && !self.may_found)
             || (self.peers.len() == 1 && self.standing().is_blank())
             || self.store().awaited_batch().is_some();
         if is_due && !is_barred {
@@ -339,27 +340,26 @@ impl Node {
         }
     }
 
-    /// While a seat is silent, it is also sought wherever else it may be.
+    /// While a seat is silent, it is also sought where it is configured to be, and where other voters reach it.
     fn greet(&mut self, seat: usize) {
         self.send(seat, None);
         if self.live_peer(seat).is_none() {
-            let marked = Address::from(self.store().last_marker(seat).address.as_str());
-            let mut asked = Vec::from_iter(self.peers[seat].iter().map(|peer| peer.profile.address.clone()));
-            for address in [self.config.seats[seat].clone(), marked] {
-                if !address.is_empty() && !asked.contains(&address) {
-                    asked.push(address.clone());
-                    self.post(address, self.envelope(seat, None));
-                }
-            }
+            let mut places = BTreeSet::from([self.config.seats[seat].clone()]);
+            let live = self.others().filter(|other| self.live_peer(*other).is_some());
+            places.extend(live.filter_map(|other| self.peers[other].as_ref()?.reached.get(seat)?.clone()));
+            self.peers[seat].as_ref().inspect(|peer| _ = places.remove(&peer.profile.address));
+            places.into_iter().for_each(|address| self.post(address, self.envelope(seat, None)));
         }
+        self.greeted_at[seat] = self.now;
     }
 
     fn send(&mut self, seat: usize, body: Option<Body>) {
         if let Some(Peer { profile, .. }) = &self.peers[seat] {
-            let envelope = Envelope { body, ..self.envelope(seat, Some(profile)) };
+            let reach = |seat| Some(self.live_peer(seat)?.address.clone());
+            let reached = if body.is_none() { (0..self.peers.len()).map(reach).collect() } else { Vec::new() };
+            let envelope = Envelope { body, reached, ..self.envelope(seat, Some(profile)) };
             self.post(profile.address.clone(), envelope);
         }
-        self.sent_at[seat] = self.now;
     }
 
     fn post(&mut self, address: Address, envelope: Envelope) {
@@ -385,7 +385,18 @@ impl Node {
         };
         let (to_start, echo) = to.map_or((0, 0), |to| (to.start, to.clock));
         let (cluster, log, seats) = (self.cluster, self.log, self.peers.len());
-        Envelope { cluster, log, seats, from, to_seat, to_start, echo, is_reply: false, body: None }
+        Envelope {
+            cluster,
+            log,
+            seats,
+            from,
+            to_seat,
+            to_start,
+            echo,
+            is_reply: false,
+            reached: Vec::new(),
+            body: None,
+        }
     }
 
     fn standing(&self) -> Standing {

@@ -3,6 +3,8 @@
 //! Several starts may claim a seat: one that has ended and whose messages are late, or an old machine and its
 //! replacement. A voter talks to one at a time. Which it chooses matters only to progress.
 
+use tidewater_host::Address;
+
 use crate::rules::{Point, Standing};
 use crate::wire::{Envelope, Profile};
 
@@ -13,19 +15,24 @@ pub struct Peer {
     pub profile: Profile,
     /// Our clock when we began to talk to this start.
     pub known_at: u64,
+    /// Where it reaches each seat.
+    pub reached: Vec<Option<Address>>,
     /// The latest of our ticks that it has heard of.
     echo: u64,
 }
 
 impl Peer {
     pub fn new(envelope: &Envelope, now: u64) -> Self {
-        Self { profile: envelope.from.clone(), known_at: now, echo: envelope.echo }
+        Self { profile: envelope.from.clone(), known_at: now, reached: Vec::new(), echo: envelope.echo }
     }
 
     pub fn hear(&mut self, envelope: &Envelope) {
         self.echo = self.echo.max(envelope.echo);
         if envelope.from.clock >= self.profile.clock {
             self.profile = envelope.from.clone();
+        }
+        if !envelope.reached.is_empty() {
+            self.reached.clone_from(&envelope.reached);
         }
     }
 

@@ -23,6 +23,8 @@ use crate::rules::{Note, Point, Progress, Standing};
 
 /// How many old segments stay in memory while they are being read: one for each follower, and some for readers.
 const RECALLED_MAX: usize = 6;
+/// A summary's file has this much room for it to grow, so that a disk which is full can still vote and trim.
+const SPARE_BYTES: usize = 256;
 
 /// The settled part of a segment, which never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +62,12 @@ pub struct Store {
     orphans: Vec<Position>,
     must_save: bool,
     must_note: bool,
+    /// The summary's latest file, and the settled position in it.
+    saved: Option<(String, Bytes)>,
     saved_settled: Position,
+    must_check: bool,
+    /// The length that each of the summary's files has been given.
+    reserved: [usize; 2],
     batches_begun: u64,
     batches_ended: u64,
 }
@@ -86,7 +93,10 @@ impl Store {
             orphans: Vec::new(),
             must_save: false,
             must_note: false,
+            saved: None,
             saved_settled: summary.settled,
+            must_check: false,
+            reserved: [0; 2],
             batches_begun: 0,
             batches_ended: 0,
             summary,
@@ -300,8 +310,9 @@ impl Store {
         self.must_save |= std::mem::replace(&mut self.summary.standing, Standing::InDoubt) != Standing::InDoubt;
     }
 
-    /// Has the summary catch up, so that a start has little to read.
+    /// Has the summary catch up, so that a start has little to read, and makes sure that the folder is still this one.
     pub fn save_progress(&mut self) {
+        self.must_check = true;
         self.must_save |= self.saved_settled != self.summary.settled;
     }
 
@@ -325,7 +336,7 @@ impl Store {
     }
 
     fn has_changes(&self) -> bool {
-        self.must_save || self.must_note || self.handed < self.last()
+        self.must_save || self.must_note || self.must_check || self.handed < self.last()
     }
 
     /// All changes since the last batch, once that has ended. So many appends share a sync.
@@ -333,9 +344,11 @@ impl Store {
         if !self.has_batch() {
             return None;
         }
-        let mut changes = std::mem::take(&mut self.cuts);
+        let expected = self.saved.clone().filter(|_| self.must_check || self.must_save);
+        let mut changes = Vec::from_iter(expected.map(|(name, bytes)| Change::Expect { name, bytes }));
+        changes.append(&mut self.cuts);
         if std::mem::take(&mut self.must_save) {
-            changes.push(self.save());
+            self.save(&mut changes);
         }
         let written = changes.len();
         let mut unwritten = Vec::from_iter(self.after(self.handed.max(self.summary.settled)));
@@ -347,7 +360,7 @@ impl Store {
             let (name, bytes) = (segment_name(self.log, segment.first), concatenate(frames));
             changes.insert(written, Change::Write { name, offset: segment.bytes - bytes.len() as u64, bytes });
         }
-        (self.handed, self.must_note) = (self.last(), false);
+        (self.handed, self.must_note, self.must_check) = (self.last(), false, false);
         changes.push(Change::Note(Some(self.note(self.handed))));
         // Room is made before the frames need it, and after the summary has stopped naming these files.
         changes.splice(written..written, self.removals.drain(..));
@@ -359,7 +372,7 @@ impl Store {
         (self.batches_ended, self.synced) = (self.batches_begun, self.handed);
     }
 
-    fn save(&mut self) -> Change {
+    fn save(&mut self, changes: &mut Vec<Change>) {
         self.summary.sequence += 1;
         self.saved_settled = self.summary.settled;
         let mut saved = self.summary.clone();
@@ -368,7 +381,13 @@ impl Store {
         if let Some(last) = saved.segments.last_mut() {
             last.bytes = self.extent_of(saved.settled).expect("it is settled").bytes;
         }
-        Change::Write { name: summary_name(self.log, saved.sequence), offset: 0, bytes: saved.encode() }
+        let (name, bytes) = self.saved.insert((summary_name(self.log, saved.sequence), saved.encode())).clone();
+        let (length, reserved) = (bytes.len(), &mut self.reserved[saved.sequence as usize % 2]);
+        changes.push(Change::Write { name: name.clone(), offset: 0, bytes });
+        if length + SPARE_BYTES > *reserved {
+            *reserved = length + 2 * SPARE_BYTES;
+            changes.push(Change::Reserve { name, offset: length as u64, length: 2 * SPARE_BYTES });
+        }
     }
 
     fn note(&self, last: Position) -> Note {

@@ -37,7 +37,14 @@ impl Store {
         let listed = disk.list().await?.into_iter();
         let mut files =
             Files::from_iter(listed.filter_map(|(name, length)| Some((parse_segment_name(log, &name)?, length))));
-        let summary = read_summary(disk, log).await?.unwrap_or_else(|| {
+        let found = read_summary(disk, log).await?;
+        // What has been read may be only in the system's cache, after a kill or a failed sync. So it is written again.
+        let rewrite = found.as_ref().map(|it| Change::Write {
+            name: summary_name(log, it.sequence),
+            offset: 0,
+            bytes: it.encode(),
+        });
+        let summary = found.unwrap_or_else(|| {
             let standing = if files.is_empty() { Standing::Empty } else { Standing::Damaged };
             Summary::new(config.seat, config.seats.len(), standing)
         });
@@ -49,6 +56,7 @@ impl Store {
         }
 
         let mut store = Self::new(log, summary, config.segment_bytes, config.cache_bytes);
+        store.cuts.extend(rewrite);
         let mut is_damaged = store.summary.seat != config.seat;
         store.summary.seat = config.seat;
         if store.summary.standing == Standing::Damaged && store.summary.origin == 0 && store.summary.settled == 0 {
@@ -79,9 +87,8 @@ impl Store {
         if store.end().term > store.summary.term {
             store.set_vote(store.end().term, 0);
         }
-        // This removes a torn end. It also syncs what a killed process left only in the system's cache.
         store.truncate_last_segment();
-        store.must_save = true;
+        (store.handed, store.must_save) = (store.summary.settled, true);
         Ok(store)
     }
 

@@ -1,0 +1,10 @@
+//! The real voters and clients in a simulated world, on one thread. A seed replays exactly.
+
+mod cluster;
+mod disk;
+mod disks;
+mod histories;
+mod machines;
+mod rules;
+mod service;
+mod world;
