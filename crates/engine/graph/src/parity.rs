@@ -78,7 +78,7 @@ impl<T: Pod, Parity: CheckBits> Checked<T, Parity> {
 
     /// The data without a check, and so only for prefetching.
     #[inline(always)]
-    pub(crate) fn peek(self) -> T {
+    pub fn peek(self) -> T {
         self.data
     }
 

@@ -98,6 +98,7 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, SwitchOff> {
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     IS_CONTAINED.set(was_contained);
     outcome.map_err(|payload| match (BLAMED.take(), ORIGIN.take()) {
+        _ if let Some(PassedOn(failure)) = payload.downcast_ref() => failure.clone(),
         (None, _) | (_, Some(Origin::Engine)) => {
             if ABORTS.load(Ordering::Relaxed) && !was_contained {
                 std::process::abort();
@@ -113,6 +114,14 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, SwitchOff> {
             SwitchOff { program: program.into(), cause: Cause::Panic, detail }
         }
     })
+}
+
+/// A failure on its way from one thread's [`contain`] to another's.
+struct PassedOn(SwitchOff);
+
+/// Has the [`contain`] around this call return a failure that was contained on another thread.
+pub fn pass_on(failure: SwitchOff) -> ! {
+    panic::resume_unwind(Box::new(PassedOn(failure)))
 }
 
 /// The same for work that waits.

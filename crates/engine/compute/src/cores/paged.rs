@@ -304,8 +304,7 @@ impl Core for PagedCore {
     }
 
     fn update_pins(&mut self, pins: &Pins, ids: &[PinId], staged: &Arc<Published>, replaced: Option<Digests>) {
-        let hold =
-            || (HeldGraph::Paged(Box::new(self.partition().sealed_view())), self.programs.handset_users().cloned());
+        let hold = || (HeldGraph::Paged(Box::new(self.partition().sealed_view())), self.programs.handset_users());
         pins.update(ids, staged, self.partition().rank(), hold, replaced);
     }
 

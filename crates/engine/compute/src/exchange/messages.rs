@@ -102,6 +102,8 @@ pub enum Channel {
     Tails,
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
+    /// The ids of new mirrors whose values are all zeros.
+    Zeros(u8),
 }
 
 impl Channel {
@@ -110,7 +112,7 @@ impl Channel {
             Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
             Self::CallRecords | Self::MarkNotes | Self::MetConditions => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
-            Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
+            Self::Zeros(_) | Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::HandsetUses(_) | Self::OtherUsers(_) => Traffic::Values,
             Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
@@ -196,6 +198,15 @@ impl SendBuffers {
             buffer.reserve(FIRST_BUFFER_BYTES);
         }
         buffer
+    }
+
+    /// Adds what has been written to other buffers, whose items are of the same kind.
+    pub fn append(&mut self, other: Self) {
+        self.item_bytes = self.item_bytes.max(other.item_bytes);
+        self.by_rank.resize(self.by_rank.len().max(other.by_rank.len()), Vec::new());
+        for (buffer, more) in self.by_rank.iter_mut().zip(other.by_rank) {
+            if buffer.is_empty() { *buffer = more } else { buffer.extend_from_slice(&more) }
+        }
     }
 
     /// Says that what was written is items of this size, so that they travel packed, or with 0 that their sizes vary.

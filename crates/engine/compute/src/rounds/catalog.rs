@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use tidewater_host::Lanes;
 use tidewater_programs::{
     ConvergingProgram, ModelFile, ParameterError, Parameters, Program, ProgramSpec, ROW_COLUMNS_MAX, Schema,
     TriangleProgram, plain,
@@ -18,10 +19,15 @@ use super::Computation;
 use super::blamed::Blamed;
 use super::converging::Converging;
 use super::incremental::Incremental;
+use super::open_ended::OnPages;
 use super::triangles::Triangles;
+use crate::lanes::rounds::{BySlots, Computation as InLanes, Fixed};
 
 /// Makes a program's computation from its parameters, its position in the settings, and the homes.
 type Maker = dyn Fn(&mut Parameters, u8, Homes) -> Result<Box<dyn Computation>, ParameterError> + Send + Sync;
+
+/// The same for the core of lanes.
+type LanesMaker = dyn Fn(&mut Parameters, u8, Homes, &Lanes) -> Result<Box<dyn InLanes>, ParameterError> + Send + Sync;
 
 /// Makes a program from its parameters, and runs it plainly on a graph with some patience.
 type Runner = dyn Fn(&mut Parameters, &plain::Graph, usize) -> Result<PlainOutcome, ParameterError> + Send + Sync;
@@ -31,6 +37,7 @@ type PlainOutcome = Result<plain::Results, plain::RunError>;
 struct Entry {
     program: TypeId,
     maker: Arc<Maker>,
+    lanes_maker: Arc<LanesMaker>,
     runner: Arc<Runner>,
 }
 
@@ -64,6 +71,7 @@ impl Catalog {
             name,
             make,
             |program, number, homes| Box::new(Incremental::new(program, number, homes)),
+            |program, number, homes, lanes| Box::new(Fixed::new(program, number, homes, lanes)),
             plainly,
         )
     }
@@ -75,7 +83,13 @@ impl Catalog {
         make: impl Fn(&mut Parameters) -> Result<P, ParameterError> + Send + Sync + 'static,
     ) -> Self {
         let plainly = plain::run_converging;
-        self.with_entry(name, make, |program, number, homes| Box::new(Converging::new(program, number, homes)), plainly)
+        self.with_entry(
+            name,
+            make,
+            |program, number, homes| Box::new(OnPages(Converging::new(program, number, homes))),
+            |program, number, homes, _| Box::new(BySlots::new(Converging::new(program, number, homes))),
+            plainly,
+        )
     }
 
     /// The same for one that counts triangles.
@@ -85,7 +99,13 @@ impl Catalog {
         make: impl Fn(&mut Parameters) -> Result<P, ParameterError> + Send + Sync + 'static,
     ) -> Self {
         let plainly = |program: &_, graph: &_, _| plain::run_triangles(program, graph);
-        self.with_entry(name, make, |program, number, homes| Box::new(Triangles::new(program, number, homes)), plainly)
+        self.with_entry(
+            name,
+            make,
+            |program, number, homes| Box::new(OnPages(Triangles::new(program, number, homes))),
+            |program, number, homes, _| Box::new(BySlots::new(Triangles::new(program, number, homes))),
+            plainly,
+        )
     }
 
     fn with_entry<P: 'static>(
@@ -93,13 +113,17 @@ impl Catalog {
         name: &'static str,
         make: impl Fn(&mut Parameters) -> Result<P, ParameterError> + Send + Sync + 'static,
         incrementally: fn(Blamed<P>, u8, Homes) -> Box<dyn Computation>,
+        in_lanes: fn(Blamed<P>, u8, Homes, &Lanes) -> Box<dyn InLanes>,
         plainly: fn(&Blamed<P>, &plain::Graph, usize) -> PlainOutcome,
     ) -> Self {
         let make = Arc::new(move |given: &mut Parameters| make(given).map(|program| Blamed::new(name, program)));
-        let make_again = Arc::clone(&make);
+        let (make_again, make_for_lanes) = (Arc::clone(&make), Arc::clone(&make));
         let entry = Entry {
             program: TypeId::of::<P>(),
             maker: Arc::new(move |given, number, homes| Ok(incrementally(make(given)?, number, homes))),
+            lanes_maker: Arc::new(move |given, number, homes, lanes| {
+                Ok(in_lanes(make_for_lanes(given)?, number, homes, lanes))
+            }),
             runner: Arc::new(move |given, graph, patience| Ok(plainly(&make_again(given)?, graph, patience))),
         };
         self.0.insert(name, entry);
@@ -158,6 +182,22 @@ impl Catalog {
         homes: Homes,
     ) -> Result<Vec<Box<dyn Computation>>, CatalogError> {
         Ok(self.make_all(programs, homes)?.into_iter().flatten().map(|(_, computation)| computation).collect())
+    }
+
+    /// The same for the core of lanes.
+    pub(crate) fn instantiate_in_lanes(
+        &self,
+        programs: &[ProgramSpec],
+        homes: &Homes,
+        lanes: &Lanes,
+    ) -> Result<Vec<Box<dyn InLanes>>, CatalogError> {
+        self.make_all(programs, Homes::SINGLE)?;
+        let make = |(spec, number): (&ProgramSpec, u8)| {
+            let (name, Entry { lanes_maker, .. }) = self.entry(spec)?;
+            containment::call(name, || lanes_maker(&mut Parameters::new(spec.clone()), number, homes.clone(), lanes))?
+                .map_err(|reason| CatalogError::Parameters { program: spec.to_string(), reason })
+        };
+        programs.iter().zip(0..=u8::MAX).filter(|(spec, _)| !spec.is_off).map(make).collect()
     }
 
     /// None of the code of a program that is switched off is run, not even that which makes it.

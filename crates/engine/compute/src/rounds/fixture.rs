@@ -115,17 +115,17 @@ pub(super) fn rows(bytes: &[u8]) -> Vec<(VertexId, u64)> {
 }
 
 /// Changes one bit, as faulty memory would.
-pub(super) fn flip<T: bytemuck::Pod>(items: &mut [T], bit: usize) {
+pub(crate) fn flip<T: bytemuck::Pod>(items: &mut [T], bit: usize) {
     bytemuck::cast_slice_mut::<T, u8>(items)[bit / 8] ^= 1 << (bit % 8);
 }
 
 /// Every way of changing one or two of these bits.
-pub(super) fn one_or_two(bits: std::ops::Range<usize>) -> impl Iterator<Item = Vec<usize>> {
+pub(crate) fn one_or_two(bits: std::ops::Range<usize>) -> impl Iterator<Item = Vec<usize>> {
     (1..=2).flat_map(move |count| itertools::Itertools::combinations(bits.clone(), count))
 }
 
 /// Whether a reading ends with the panic for wrong parity.
-pub(super) fn is_noticed<T>(read: impl FnOnce() -> T) -> bool {
+pub(crate) fn is_noticed<T>(read: impl FnOnce() -> T) -> bool {
     let panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read)).err();
     panic.is_some_and(|panic| panic.downcast_ref::<&str>().is_some_and(|it| it.contains("has changed in memory")))
 }

@@ -5,6 +5,8 @@
 
 use std::marker::PhantomData;
 
+use bytemuck::Pod;
+use itertools::Itertools;
 use tidewater_graph::{CannotUndo, Checked, PREFETCH_BATCH, UndoLog, UndoStep};
 use tidewater_model::hash::{Map, checksum};
 use tidewater_model::{Rank, VertexId};
@@ -18,7 +20,7 @@ use super::wire::Keyed;
 use crate::exchange::{Channel, Inbox, SendBuffers};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
-pub(super) struct Groups<P: Program> {
+pub(crate) struct Groups<P: Program> {
     by_key: Map<Checked<u64>, Members>,
     /// The members that groups had, of which a new group had none.
     undo: UndoLog<(Checked<u64>, Members)>,
@@ -26,21 +28,39 @@ pub(super) struct Groups<P: Program> {
 }
 
 /// A member's new outcome, or its leaving.
-struct MemberChange<Outcome> {
+pub(crate) struct MemberChange<Outcome> {
     key: u64,
     id: VertexId,
     outcome: Option<Outcome>,
+}
+
+impl<Outcome: Pod> MemberChange<Outcome> {
+    /// What some messages say: the ids of leavers with their former keys, and those of members with their outcomes.
+    pub(crate) fn all<'a, P: Program<Outcome = Outcome>>(
+        program: &P,
+        leavers: impl Iterator<Item = &'a Keyed<u64>>,
+        members: impl Iterator<Item = &'a Keyed<Outcome>>,
+    ) -> Result<Vec<Self>, EpochError> {
+        let mut changes = Vec::from_iter(leavers.map(|&Keyed { id, data: key }| Self { key, id, outcome: None }));
+        for &Keyed { id, data } in members {
+            let Some(key) = program.group(data) else {
+                return Err(EpochError::Inconsistent("a member of no group"));
+            };
+            changes.push(Self { key, id, outcome: Some(data) });
+        }
+        Ok(changes)
+    }
 }
 
 /// A member, and the outcome that it had if it was a member before.
 type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
 
 impl<P: Program> Groups<P> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { by_key: Map::default(), undo: UndoLog::default(), program: PhantomData }
     }
 
-    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+    pub(crate) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         self.undo = std::mem::take(&mut self.undo).step(step, |(key, members)| match members.as_bytes() {
             [] => _ = self.by_key.remove(&key),
             _ => _ = self.by_key.insert(key, members),
@@ -49,15 +69,20 @@ impl<P: Program> Groups<P> {
     }
 
     /// A wrapping sum over the groups, for tests.
-    pub(super) fn digest(&self) -> u64 {
+    pub(crate) fn digest(&self) -> u64 {
         self.by_key.iter().map(|(key, members)| checksum(key.get(), members.as_bytes())).fold(0, u64::wrapping_add)
     }
 
     /// What a larger table would take, if the members in this inbox could make it outgrow the present one. Both are held
     /// while it grows, and no number of slices divides that.
-    pub(super) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
+    pub(crate) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
         let arriving = inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)).flatten().map(<[_]>::len);
-        let groups = self.by_key.len() + arriving.sum::<usize>();
+        self.growth_bytes_for(arriving.sum())
+    }
+
+    /// The same for so many members.
+    pub(crate) fn growth_bytes_for(&self, arriving: usize) -> u64 {
+        let groups = self.by_key.len() + arriving;
         // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
         let buckets = if groups > self.by_key.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
         (buckets * (size_of::<(Checked<u64>, Members)>() + 1)) as u64
@@ -65,31 +90,22 @@ impl<P: Program> Groups<P> {
 
     /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
     /// Without a writer it only takes them in, and [`Groups::publish_all`] must follow.
-    pub(super) fn absorb(
+    pub(crate) fn absorb(
         &mut self,
         program: &P,
         number: u8,
         inbox: &Inbox,
         writer: Option<&mut PublicationWriter>,
     ) -> Result<(), EpochError> {
-        let mut changes = Vec::new();
-        for message in inbox.plain_items::<Keyed<u64>>(Channel::Leavers(number)) {
-            changes.extend(message?.iter().map(|&Keyed { id, data: key }| MemberChange { key, id, outcome: None }));
-        }
-        for message in inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)) {
-            for &Keyed { id, data } in message? {
-                let Some(key) = program.group(data) else {
-                    return Err(EpochError::Inconsistent("a member of no group"));
-                };
-                changes.push(MemberChange { key, id, outcome: Some(data) });
-            }
-        }
+        let leavers: Vec<&[_]> = inbox.plain_items(Channel::Leavers(number)).try_collect()?;
+        let members: Vec<&[_]> = inbox.plain_items(Channel::Members(number)).try_collect()?;
+        let changes = MemberChange::all(program, leavers.into_iter().flatten(), members.into_iter().flatten())?;
         self.apply(program, changes, writer);
         Ok(())
     }
 
     /// Gives up the groups that have another home now, and addresses their members to it, for [`Groups::absorb`].
-    pub(super) fn hand_over(&mut self, homes: &Homes, rank: Rank) -> SendBuffers {
+    pub(crate) fn hand_over(&mut self, homes: &Homes, rank: Rank) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         let mut members = Vec::<Keyed<P::Outcome>>::new();
         let mut scratch = Vec::new();
@@ -103,7 +119,7 @@ impl<P: Program> Groups<P> {
     }
 
     /// Writes every member's row and every group's rank, as if all were new.
-    pub(super) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
+    pub(crate) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
         let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         let mut ahead = self.by_key.values().skip(PREFETCH_BATCH / 4);
         for (key, packed) in &self.by_key {
@@ -115,7 +131,7 @@ impl<P: Program> Groups<P> {
         }
     }
 
-    fn apply(
+    pub(crate) fn apply(
         &mut self,
         program: &P,
         mut changes: Vec<MemberChange<P::Outcome>>,

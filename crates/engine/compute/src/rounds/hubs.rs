@@ -17,12 +17,18 @@ const _: () = assert!(Changes::MANY_NEIGHBOURS <= HUB_DEGREE);
 /// The hubs that have shrunk in this superstep.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
-pub(super) struct Demotions {
+pub(crate) struct Demotions {
     pub count: u64,
 }
 
 impl Aggregate for Demotions {
     const TAG: [u8; 4] = *b"demo";
+}
+
+/// Whether a vertex with so many neighbours is to be a hub, given whether it is one.
+#[inline]
+pub(crate) fn should_be_hub(is_hub: bool, degree: usize) -> bool {
+    degree > if is_hub { HUB_DEGREE } else { PROMOTION_DEGREE }
 }
 
 /// Whether the vertex in this place reads its neighbours' values, so that its owner needs their mirrors.
@@ -50,11 +56,11 @@ pub(super) fn reclassifications(partition: &Partition, workers: usize) -> Outbox
 }
 
 fn shrunk(partition: &Partition) -> Vec<Slot> {
-    touched_where(partition, |is_hub, degree| is_hub && degree <= HUB_DEGREE)
+    touched_where(partition, |is_hub, degree| is_hub && !should_be_hub(is_hub, degree))
 }
 
 fn grown(partition: &Partition) -> Vec<Slot> {
-    touched_where(partition, |is_hub, degree| !is_hub && degree > PROMOTION_DEGREE)
+    touched_where(partition, |is_hub, degree| !is_hub && should_be_hub(is_hub, degree))
 }
 
 fn touched_where(partition: &Partition, test: impl Fn(bool, usize) -> bool) -> Vec<Slot> {

@@ -340,7 +340,7 @@ impl<P: Program> Computation for Incremental<P> {
         Ok(())
     }
 
-    fn handset_users(&self) -> Option<&HandsetUsers> {
+    fn handset_users(&self) -> Option<HandsetUsers> {
         self.handsets.as_ref().map(Handsets::users)
     }
 

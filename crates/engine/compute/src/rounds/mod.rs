@@ -29,33 +29,35 @@ mod active;
 mod adoption;
 mod blamed;
 mod catalog;
-mod common;
+pub(crate) mod common;
 mod converging;
 #[cfg(test)]
-mod fixture;
+pub(crate) mod fixture;
 mod gather;
-mod groups;
-mod handsets;
+pub(crate) mod groups;
+pub(crate) mod handsets;
 pub(crate) mod hubs;
 mod incremental;
 mod margins;
 mod members;
 mod neighbour_changes;
+pub(crate) mod open_ended;
 mod outcomes;
 mod programs;
-mod publication;
+pub(crate) mod publication;
 mod round_table;
-mod routing;
-mod scatter;
+pub(crate) mod routing;
+pub(crate) mod scatter;
 mod shared_rows;
 mod slot_vec;
-mod tally;
+pub(crate) mod tally;
 mod triangles;
 mod values;
 mod vertex;
+pub(crate) mod view;
 mod visible;
 pub mod watch;
-mod wire;
+pub(crate) mod wire;
 pub(crate) mod words;
 
 use std::sync::Arc;
@@ -69,8 +71,9 @@ use self::adoption::Repairable;
 pub use self::adoption::StateDigest;
 pub use self::catalog::Catalog;
 pub use self::handsets::HandsetUsers;
+use self::open_ended::Effort;
 pub use self::programs::Programs;
-pub(crate) use self::programs::slice_vertices;
+pub(crate) use self::programs::{Waiting, slice_vertices};
 pub use self::publication::{Publication, RankChange};
 use crate::exchange::{Inbox, Outbox, Peers};
 
@@ -109,24 +112,8 @@ trait Computation: Send {
     /// Comes before a superstep's first exchange. One that makes its own slices gives each so many vertices at most.
     fn begin(&mut self, _slice_vertices: usize, _partition: &Partition) {}
 
-    /// Whether it needs another exchange after the fixed rounds. Every worker gives the same answer.
-    fn is_unfinished(&self) -> bool {
-        false
-    }
-
-    /// False if its results are those of its limit on rounds. Every worker gives the same answer.
-    fn has_converged(&self) -> bool {
-        true
-    }
-
-    /// What it keeps for vertices whose values change very often on their way. Nothing else bounds that.
-    fn long_history_bytes(&self) -> u64 {
-        0
-    }
-
-    /// Whether this superstep has cost it far more than as many ordinary changes would.
-    fn is_overworked(&self) -> bool {
-        false
+    fn effort(&self) -> Effort {
+        Effort::default()
     }
 
     /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
@@ -146,7 +133,7 @@ trait Computation: Send {
     }
 
     /// `None` unless the program reads shared handsets.
-    fn handset_users(&self) -> Option<&HandsetUsers> {
+    fn handset_users(&self) -> Option<HandsetUsers> {
         None
     }
 

@@ -9,11 +9,9 @@ use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot, ensure_parity};
-use tidewater_programs::ProgramSpec;
-use tidewater_protocol::control::{Cause, SwitchOff};
+use tidewater_programs::{ProgramSpec, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::{CatalogError, EpochError};
-use tidewater_protocol::memory::{LONG_HISTORIES_PERCENT, MemoryGuard};
 use tidewater_protocol::results::ProgramSet;
 use tidewater_protocol::settings::Limits;
 
@@ -21,13 +19,12 @@ use super::catalog::Catalog;
 use super::common::CommonNeighbours;
 use super::handsets::{HandsetUsers, ReportedUses};
 use super::hubs::Demotions;
+use super::open_ended::{Allowance, Effort};
 use super::publication::Publication;
 use super::watch::Computations;
 use super::{Computation, Slice};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::limits::rounds_programs::{
-    EXCHANGES_MAX, HISTORY_GROWTH_BYTES_MIN, HISTORY_GROWTH_VERTEX_BYTES, SLICES_MAX,
-};
+use crate::limits::rounds_programs::SLICES_MAX;
 use crate::rounds::hubs;
 use crate::shard::Shard;
 
@@ -37,7 +34,7 @@ const SLICE_VERTEX_BYTES: usize = 1024;
 /// How many vertices have yet to be computed in this round of a full run.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Waiting(u64);
+pub(crate) struct Waiting(pub u64);
 
 impl Aggregate for Waiting {
     const TAG: [u8; 4] = *b"slic";
@@ -78,15 +75,14 @@ impl Aggregate for Waiting {
 /// ```
 #[derive(Default)]
 pub struct Programs {
-    computations: Computations,
+    computations: Computations<dyn Computation>,
     /// The numbers of the programs that are switched off, and so have no computation.
     switched_off: Vec<usize>,
     /// Only if some program reads them.
     common: Option<CommonNeighbours>,
     /// Of the programs' settings and models, as they were made.
     settings_crc: CrcHasher,
-    /// What each computation's long histories took when this superstep began.
-    history_bytes_before: Vec<u64>,
+    allowance: Allowance,
 }
 
 impl Programs {
@@ -101,14 +97,16 @@ impl Programs {
             switched_off,
             common: limit.map(CommonNeighbours::new),
             settings_crc,
-            history_bytes_before: Vec::new(),
+            allowance: Allowance::default(),
         })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
         let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
-        self.history_bytes_before = Vec::from_iter(self.computations.iter().map(|it| it.long_history_bytes()));
+        let partition = shard.partition();
+        self.allowance =
+            Allowance::new(self.efforts(), partition.index().used_count(), partition.changes().is_everything());
         self.computations.iter_mut().for_each(|mut computation| computation.begin(slice_vertices, shard.partition()));
         if shard.partition().changes().is_everything() {
             if let Some(common) = &mut self.common {
@@ -121,9 +119,9 @@ impl Programs {
         // No fixed round is left, so the other programs do nothing in these exchanges.
         let beyond = Slice { round: self.last_round() + 1, is_first: false, slots: &[] };
         for exchanges in 0.. {
-            self.ensure_histories_fit(peers.memory())?;
-            self.ensure_scores_go_on(shard.partition(), exchanges)?;
-            if !self.computations.iter().any(|computation| computation.is_unfinished()) {
+            Allowance::ensure_histories_fit(self.efforts(), peers.memory())?;
+            self.allowance.ensure_scores_go_on(self.efforts(), exchanges)?;
+            if !self.computations.iter().any(|computation| computation.effort().is_unfinished) {
                 break;
             }
             peers.memory().ensure_room_for_step(slice_vertices, 0)?;
@@ -143,11 +141,15 @@ impl Programs {
     /// The programs that reached their limits on rounds in the last run, while values were still changing.
     pub fn unconverged(&self) -> ProgramSet {
         let numbers = (0..).filter(|number| !self.switched_off.contains(number));
-        numbers.zip(self.computations.iter()).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
+        numbers
+            .zip(self.computations.iter())
+            .filter(|(_, it)| it.effort().is_unconverged)
+            .map(|(number, _)| number)
+            .collect()
     }
 
     /// The users of the handsets whose home this worker is. There are none unless some program reads shared handsets.
-    pub fn handset_users(&self) -> Option<&HandsetUsers> {
+    pub fn handset_users(&self) -> Option<HandsetUsers> {
         self.computations.iter().find_map(|computation| computation.handset_users())
     }
 
@@ -193,38 +195,8 @@ impl Programs {
         budget > 0
     }
 
-    fn ensure_histories_fit(&self, memory: &MemoryGuard) -> Result<(), SwitchOff> {
-        let bytes_max = memory.limit_bytes().map_or(u64::MAX, |limit| limit / 100 * LONG_HISTORIES_PERCENT);
-        let Some(heavy) = self.computations.iter().find(|it| it.long_history_bytes() > bytes_max) else {
-            return Ok(());
-        };
-        let detail = format!(
-            "values that change in so many rounds that keeping them takes over {LONG_HISTORIES_PERCENT}% of a \
-             worker's memory_limit"
-        );
-        Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Misfit, detail })
-    }
-
-    /// Anyone can shape a call graph, and a chosen chain or clique would keep every score waiting for one program. A full
-    /// run is never cut short, so that an operator can switch that program on again.
-    fn ensure_scores_go_on(&self, partition: &Partition, exchanges: u64) -> Result<(), SwitchOff> {
-        let is_scoring = |computation: &dyn Computation| computation.schema().column("score").is_some();
-        let growth_max = HISTORY_GROWTH_BYTES_MIN + HISTORY_GROWTH_VERTEX_BYTES * partition.index().used_count() as u64;
-        let heavy = self.computations.iter().zip(&self.history_bytes_before).find(|&(it, &before)| {
-            let is_heavy =
-                it.is_overworked() || it.long_history_bytes() > before + growth_max || exchanges > EXCHANGES_MAX;
-            is_heavy && it.is_unfinished() && !is_scoring(&**it)
-        });
-        match heavy {
-            Some((heavy, _))
-                if !partition.changes().is_everything() && self.computations.iter().any(|it| is_scoring(&**it)) =>
-            {
-                let detail =
-                    "a chain or clique among the latest calls cost it far more than any ordinary calls do".into();
-                Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Stall, detail })
-            }
-            _ => Ok(()),
-        }
+    fn efforts(&self) -> impl Iterator<Item = (&Schema, Effort)> + Clone {
+        self.computations.iter().map(|computation| (computation.schema(), computation.effort()))
     }
 
     fn last_round(&self) -> usize {
@@ -315,7 +287,7 @@ impl Programs {
         shard: &mut Shard,
     ) -> Result<(Inbox, Vec<Slot>), EpochError> {
         shard.check_owners()?;
-        self.ensure_scores_go_on(shard.partition(), 0)?;
+        self.allowance.ensure_scores_go_on(self.efforts(), 0)?;
         let created = shard.partition().changes().created.as_slice().len();
         for mut computation in self.computations.iter_mut() {
             peers.memory().ensure_room_for_step(created, 0)?;

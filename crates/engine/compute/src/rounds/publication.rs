@@ -18,6 +18,15 @@ pub struct Publication {
     pub(crate) ranks: Vec<RankChange>,
 }
 
+impl Publication {
+    /// With those of another lane.
+    pub(crate) fn merged(mut self, other: Self) -> Self {
+        self.rows.append(other.rows);
+        self.ranks.extend(other.ranks);
+        self
+    }
+}
+
 /// A group's move into, within or out of the ranking.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -29,7 +38,7 @@ pub struct RankChange {
 }
 
 /// Writes one program's publication in each superstep.
-pub(super) struct PublicationWriter {
+pub(crate) struct PublicationWriter {
     schema: Schema,
     homes: Homes,
     publication: Publication,
@@ -37,21 +46,21 @@ pub(super) struct PublicationWriter {
 }
 
 impl PublicationWriter {
-    pub(super) fn new(schema: Schema, homes: Homes) -> Self {
+    pub(crate) fn new(schema: Schema, homes: Homes) -> Self {
         Self { schema, homes, publication: Publication::default(), misfit: None }
     }
 
-    pub(super) fn set_homes(&mut self, homes: &Homes) {
+    pub(crate) fn set_homes(&mut self, homes: &Homes) {
         self.homes = homes.clone();
     }
 
     #[inline]
-    pub(super) fn schema(&self) -> &Schema {
+    pub(crate) fn schema(&self) -> &Schema {
         &self.schema
     }
 
     #[inline]
-    pub(super) fn row(&mut self, id: VertexId, row: &Row) {
+    pub(crate) fn row(&mut self, id: VertexId, row: &Row) {
         let buffer = self.publication.rows.to(self.homes.of(id));
         buffer.extend_from_slice(&id.to_le_bytes());
         if let Err(misfit) = self.schema.pack(row, buffer) {
@@ -60,12 +69,12 @@ impl PublicationWriter {
     }
 
     #[inline]
-    pub(super) fn rank(&mut self, change: RankChange) {
+    pub(crate) fn rank(&mut self, change: RankChange) {
         self.publication.ranks.push(change);
     }
 
     /// What has been written since the last call, unless some value did not fit its column.
-    pub(super) fn take(&mut self) -> Result<Publication, EpochError> {
+    pub(crate) fn take(&mut self) -> Result<Publication, EpochError> {
         let publication = std::mem::take(&mut self.publication);
         match self.misfit.take() {
             Some(misfit) => {

@@ -3,11 +3,12 @@
 //! Nobody keeps a list of who mirrors a vertex: that follows from its neighbours' places, and so cannot go stale when
 //! they change. Only dense mode, which would work it out again in every round, writes it down for the superstep.
 
-use tidewater_graph::{Graph, Partition, Slot};
+use tidewater_graph::{Partition, Slot};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::Hubs;
 
 use super::hubs::reads_neighbours;
+use super::view::SlotView;
 
 /// Someone who is sent a vertex's values, and cannot simply read them.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,14 +36,13 @@ impl Router {
         &mut self,
         slot: Slot,
         hubs: Hubs,
-        graph: &Graph,
+        graph: &impl SlotView,
         mut local: impl FnMut(Slot, Weights),
         mut send: impl FnMut(Recipient),
     ) {
         let last_routed = self.last_routed.as_mut_slice();
-        let neighbours = graph.neighbour_slice(slot);
-        neighbours.prefetch_if_long(|other| graph.prefetch_place(other));
-        for (other, weights) in neighbours.iter() {
+        graph.prefetch_places_if_many(slot);
+        for (other, weights) in graph.neighbours(slot) {
             let place = graph.place(other);
             if !reads_neighbours(hubs, place) {
                 if hubs == Hubs::Tallied {
@@ -58,7 +58,7 @@ impl Router {
 }
 
 /// The vertices whose values some departing ones will read, themselves included, each with the worker that needs them.
-pub(super) fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &Partition) -> Vec<(Slot, Rank)> {
+pub(super) fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &impl SlotView) -> Vec<(Slot, Rank)> {
     let mut needed = Vec::new();
     for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
         let place = partition.place(slot);
@@ -81,7 +81,7 @@ pub(super) struct RoutingTable {
 }
 
 impl RoutingTable {
-    pub(super) fn new(hubs: Hubs, graph: &Graph, workers: usize) -> Self {
+    pub(super) fn new(hubs: Hubs, graph: &Partition, workers: usize) -> Self {
         let (mut table, mut router) = (Self::default(), Router::new(workers));
         let owned = Vec::from_iter(graph.owned());
         for slot in graph.prefetching(&owned, |other| graph.prefetch_place(other)) {
@@ -103,19 +103,19 @@ impl RoutingTable {
 
 /// A list for each slot, written in the order of the slots.
 #[derive(Default)]
-struct Lists<T> {
+pub(crate) struct Lists<T> {
     starts: Vec<u32>,
     items: Vec<T>,
 }
 
 impl<T> Lists<T> {
-    fn push(&mut self, slot: Slot, item: T) {
+    pub(crate) fn push(&mut self, slot: Slot, item: T) {
         self.starts.resize(slot as usize + 1, self.items.len() as u32);
         self.items.push(item);
     }
 
     #[inline]
-    fn of(&self, slot: Slot) -> &[T] {
+    pub(crate) fn of(&self, slot: Slot) -> &[T] {
         let start = |slot: Slot| self.starts.get(slot as usize).map_or(self.items.len(), |&start| start as usize);
         &self.items[start(slot)..start(slot + 1)]
     }

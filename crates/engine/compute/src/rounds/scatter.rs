@@ -17,7 +17,7 @@ use crate::exchange::{Aggregate, Channel, Outbox, SendBuffers};
 /// How one round has changed a program's totals.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
-pub(super) struct TotalsChange(pub Totals);
+pub(crate) struct TotalsChange(pub Totals);
 
 impl Aggregate for TotalsChange {
     const TAG: [u8; 4] = *b"totl";

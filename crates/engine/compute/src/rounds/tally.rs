@@ -14,7 +14,7 @@ use super::wire::known_slot;
 use crate::exchange::SendBuffers;
 
 /// Each owned hub's tally in each round.
-pub(super) struct Tallies {
+pub(crate) struct Tallies {
     rounds: usize,
     by_hub: Map<Checked<Slot>, Vec<Tally>>,
     undo: UndoLog<(Slot, UndoRecord)>,
@@ -33,39 +33,39 @@ enum UndoRecord {
 
 /// One hub's tallies as they travel: by round, each key and amount. It is empty for any other vertex.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct PackedTallies(Vec<Vec<(u64, u64)>>);
+pub(crate) struct PackedTallies(Vec<Vec<(u64, u64)>>);
 
 /// A hub, a key, and the change in its votes.
-pub(super) type VoteChange = (VertexId, u64, i64);
+pub(crate) type VoteChange = (VertexId, u64, i64);
 
 impl Tallies {
-    pub(super) fn new(rounds: usize) -> Self {
+    pub(crate) fn new(rounds: usize) -> Self {
         Self { rounds, by_hub: Map::default(), undo: UndoLog::default() }
     }
 
     #[inline]
-    pub(super) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
+    pub(crate) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
         self.by_hub.get(&Checked::new(hub)).map(|tallies| &tallies[round])
     }
 
     /// Starts a hub's tallies, given all its votes in each round.
-    pub(super) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
+    pub(crate) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
         self.replace(hub, Some((0..self.rounds).map(|round| votes(round).into_iter().collect()).collect()));
     }
 
     /// The same a round at a time, from round 0 on.
-    pub(super) fn count_round(&mut self, hub: Slot, round: usize, votes: impl Iterator<Item = Vote>) {
+    pub(crate) fn count_round(&mut self, hub: Slot, round: usize, votes: impl Iterator<Item = Vote>) {
         if round == 0 {
             self.count(hub, |_| []);
         }
         self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round] = votes.collect());
     }
 
-    pub(super) fn remove(&mut self, slot: Slot) {
+    pub(crate) fn remove(&mut self, slot: Slot) {
         self.replace(slot, None);
     }
 
-    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+    pub(crate) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         self.undo = std::mem::take(&mut self.undo).step(step, |(hub, record)| match record {
             UndoRecord::Added { round, key, change } => self.add(hub, round, key, change.wrapping_neg()),
             UndoRecord::Replaced(old) => self.replace(hub, old),
@@ -77,7 +77,7 @@ impl Tallies {
     }
 
     /// A wrapping sum over the votes, for tests.
-    pub(super) fn digest(&self, graph: &Graph) -> u64 {
+    pub(crate) fn digest(&self, graph: &Graph) -> u64 {
         let mut digest = 0_u64;
         for (hub, tallies) in &self.by_hub {
             for (tally, round) in tallies.iter().zip(0..) {
@@ -100,7 +100,12 @@ impl Tallies {
         self.undo.record_with_heap(votes * size_of::<[Checked<u64>; 2]>(), || (hub, UndoRecord::Replaced(old)));
     }
 
-    fn add(&mut self, hub: Slot, round: usize, key: u64, change: i64) {
+    /// Must follow a run of [`Tallies::add`].
+    pub(crate) fn settle(&mut self, hub: Slot, round: usize) {
+        self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round].settle());
+    }
+
+    pub(crate) fn add(&mut self, hub: Slot, round: usize, key: u64, change: i64) {
         if !self.by_hub.contains_key(&Checked::new(hub)) {
             self.count(hub, |_| []);
         }
@@ -109,7 +114,7 @@ impl Tallies {
     }
 
     /// Takes in a round's changes of votes. Returns the hubs that they were for.
-    pub(super) fn absorb(
+    pub(crate) fn absorb(
         &mut self,
         round: usize,
         changes: impl Iterator<Item = Result<VoteChange, FormatError>>,
@@ -125,28 +130,26 @@ impl Tallies {
                 hubs.push(slot);
             }
         }
-        for &hub in &hubs {
-            self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round].settle());
-        }
+        hubs.iter().for_each(|&hub| self.settle(hub, round));
         Ok(hubs)
     }
 
     /// Gives up the tallies of a vertex that is leaving.
-    pub(super) fn pack(&mut self, slot: Slot) -> PackedTallies {
+    pub(crate) fn pack(&mut self, slot: Slot) -> PackedTallies {
         let Some(tallies) = self.by_hub.get(&Checked::new(slot)) else { return PackedTallies::default() };
         let packed = PackedTallies(tallies.iter().map(|tally| tally.amounts().collect()).collect());
         self.remove(slot);
         packed
     }
 
-    pub(super) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {
+    pub(crate) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {
         if rounds.len() == self.rounds {
             self.count(slot, |round| rounds[round].iter().map(|&(key, amount)| Vote { key, amount }));
         }
     }
 
     /// Follows a compaction.
-    pub(super) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
+    pub(crate) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
         let mut old = std::mem::take(&mut self.by_hub);
         let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
         let mut take = |hub| old.remove(&Checked::new(renumbering.old_slot(hub)));
@@ -156,7 +159,7 @@ impl Tallies {
 
 /// The votes that a hub gets in one round.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     amounts: Map<Checked<u64>, Checked<u64>>,
     total: Checked<u64>,
     /// The greatest amount, and the least key that has it. The amount is 0 if there are no votes.
@@ -168,18 +171,18 @@ pub(super) struct Tally {
 
 impl Tally {
     #[inline]
-    pub(super) fn winner(&self) -> Option<u64> {
+    pub(crate) fn winner(&self) -> Option<u64> {
         let [amount, key] = self.winner.get();
         (amount > 0).then_some(key)
     }
 
     #[inline]
-    pub(super) fn total(&self) -> u64 {
+    pub(crate) fn total(&self) -> u64 {
         self.total.get()
     }
 
     /// Each key with its amount.
-    pub(super) fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
+    pub(crate) fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
         self.amounts.iter().map(|(key, amount)| (key.get(), amount.get()))
     }
 
@@ -217,11 +220,11 @@ impl FromIterator<Vote> for Tally {
 
 /// The changes that one worker's vertices make to hubs' tallies in one round, by hub and key.
 #[derive(Debug, Default)]
-pub(super) struct VoteChanges(Map<(Slot, u64), i64>);
+pub(crate) struct VoteChanges(Map<(Slot, u64), i64>);
 
 impl VoteChanges {
     #[inline]
-    pub(super) fn replace(&mut self, hub: Slot, old: Option<Vote>, new: Option<Vote>) {
+    pub(crate) fn replace(&mut self, hub: Slot, old: Option<Vote>, new: Option<Vote>) {
         if old == new {
             return;
         }
@@ -234,7 +237,7 @@ impl VoteChanges {
     }
 
     /// One [`VoteChange`] for each hub and key, however many vertices had a say.
-    pub(super) fn combined(self, graph: &Graph) -> SendBuffers {
+    pub(crate) fn combined(self, graph: &Graph) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         for ((hub, key), change) in self.0.into_iter().filter(|(_, change)| *change != 0) {
             buffers.write(graph.place(hub).owner(), &(graph.id(hub), key, change));

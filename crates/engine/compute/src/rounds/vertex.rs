@@ -1,19 +1,20 @@
 //! What a program may know about an owned vertex itself.
 
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::Slot;
 use tidewater_model::{Activity, VertexId};
 use tidewater_programs::Vertex;
 use tidewater_protocol::containment::broken_rule;
 
+use super::view::SlotView;
+
 /// Each fact is looked up only if the program asks for it.
-#[derive(Clone, Copy)]
-pub(super) struct OwnedVertex<'a> {
-    pub partition: &'a Partition,
+pub(super) struct OwnedVertex<'a, G> {
+    pub partition: &'a G,
     pub slot: Slot,
     pub reads_activity: bool,
 }
 
-impl Vertex for OwnedVertex<'_> {
+impl<G: SlotView> Vertex for OwnedVertex<'_, G> {
     #[inline]
     fn id(&self) -> VertexId {
         self.partition.id(self.slot)

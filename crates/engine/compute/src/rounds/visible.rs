@@ -5,6 +5,7 @@ use tidewater_model::{Rank, Weights};
 use tidewater_programs::Hubs;
 
 use super::hubs::reads_neighbours;
+use super::view::SlotView;
 
 /// The changes to the graph that every round of a superstep has to account for.
 #[derive(Default)]
@@ -65,7 +66,7 @@ impl VisibleChanges {
 /// What a whole superstep has done to each edge pair that came, went or changed in a way that `distinguishes` sees, in
 /// the order of their slots.
 pub(super) fn net_changes(
-    partition: &Partition,
+    partition: &impl SlotView,
     distinguishes: impl Fn(Weights, Weights) -> bool,
 ) -> Vec<WeightChange> {
     let is_visible = |&WeightChange { before, after, .. }: &WeightChange| match [before.edges(), after.edges()] {
@@ -73,7 +74,7 @@ pub(super) fn net_changes(
         [0, _] | [_, 0] => true,
         _ => distinguishes(before, after),
     };
-    let mut changes = Vec::from_iter(partition.changes().weights.iter().copied().filter(is_visible));
+    let mut changes = Vec::from_iter(partition.weight_changes().filter(is_visible));
     changes.sort_by_key(|change| u64::from(change.slot) << 32 | u64::from(change.other));
     changes.dedup_by(|later, kept| {
         let is_same_pair = (later.slot, later.other) == (kept.slot, kept.other);

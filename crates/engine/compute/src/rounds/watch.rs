@@ -8,8 +8,6 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use super::Computation;
-
 const NO_PROGRAM: usize = usize::MAX;
 
 static RUNNING: AtomicUsize = AtomicUsize::new(NO_PROGRAM);
@@ -36,24 +34,29 @@ pub fn take_progress() -> bool {
 
 /// It seldom writes, so that the threads of a test do not fight over the cache line.
 #[inline(always)]
-pub(super) fn note_progress() {
+pub(crate) fn note_progress() {
     if !HAS_PROGRESSED.load(Relaxed) {
         HAS_PROGRESSED.store(true, Relaxed);
     }
 }
 
 /// The computations of the programs that are on. Whichever is being changed counts as running.
-#[derive(Default)]
-pub(super) struct Computations(Vec<Box<dyn Computation>>);
+pub(crate) struct Computations<C: ?Sized>(Vec<Box<C>>);
 
-pub(super) struct Running<'a>(&'a mut Box<dyn Computation>);
+pub(crate) struct Running<'a, C: ?Sized>(&'a mut Box<C>);
 
-impl Computations {
-    pub(super) fn new(computations: Vec<Box<dyn Computation>>) -> Self {
+impl<C: ?Sized> Default for Computations<C> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<C: ?Sized> Computations<C> {
+    pub(crate) fn new(computations: Vec<Box<C>>) -> Self {
         Self(computations)
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = Running<'_>> {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = Running<'_, C>> {
         self.0.iter_mut().enumerate().map(|(program, computation)| {
             note_running(program);
             Running(computation)
@@ -61,7 +64,7 @@ impl Computations {
     }
 
     /// For a repair, which computes only what has been computed before.
-    pub(super) fn unwatched(&mut self) -> &mut [Box<dyn Computation>] {
+    pub(crate) fn unwatched(&mut self) -> &mut [Box<C>] {
         &mut self.0
     }
 }
@@ -73,29 +76,29 @@ fn note_running(program: usize) {
     }
 }
 
-impl Deref for Computations {
-    type Target = [Box<dyn Computation>];
+impl<C: ?Sized> Deref for Computations<C> {
+    type Target = [Box<C>];
 
     fn deref(&self) -> &Self::Target {
         &self.0
     }
 }
 
-impl Deref for Running<'_> {
-    type Target = Box<dyn Computation>;
+impl<C: ?Sized> Deref for Running<'_, C> {
+    type Target = Box<C>;
 
     fn deref(&self) -> &Self::Target {
         self.0
     }
 }
 
-impl DerefMut for Running<'_> {
+impl<C: ?Sized> DerefMut for Running<'_, C> {
     fn deref_mut(&mut self) -> &mut Self::Target {
         self.0
     }
 }
 
-impl Drop for Running<'_> {
+impl<C: ?Sized> Drop for Running<'_, C> {
     fn drop(&mut self) {
         note_running(NO_PROGRAM);
     }

@@ -229,7 +229,7 @@ impl Lane {
 
     /// Checks a head, and the part of its list that has this position.
     #[inline(always)]
-    pub(super) fn check_at(&self, slot: Slot, at: usize) {
+    pub fn check_at(&self, slot: Slot, at: usize) {
         let head = self.head(slot).check();
         if head.is_long() {
             self.longs.get(head.addresses[0]).check_at(at);

@@ -16,23 +16,23 @@ use crate::exchange::in_memory;
 use crate::migrate::{Migrator, MovableGraph};
 use crate::shard::Shard as PagedShard;
 
-struct Dice(u64);
+pub(in crate::lanes) struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, count: u64) -> u64 {
+    pub fn below(&mut self, count: u64) -> u64 {
         self.0 += 1;
         mix(self.0) % count
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len() as u64) as usize]
     }
 }
 
-struct Wave {
-    times: Range<Time>,
-    updates: Vec<(Change, Option<Fields>, Option<MarkNote>)>,
-    rows: Option<Vec<(Edge, Option<Fields>)>>,
+pub(in crate::lanes) struct Wave {
+    pub times: Range<Time>,
+    pub updates: Vec<(Change, Option<Fields>, Option<MarkNote>)>,
+    pub rows: Option<Vec<(Edge, Option<Fields>)>>,
 }
 
 /// Every worker draws the same one.
@@ -86,7 +86,7 @@ impl History {
 
 impl Wave {
     /// As the leader sends it, and as each worker reads its rows.
-    async fn send(&self, peers: &mut Peers) -> Result<(Inbox, Option<Inserts>), EpochError> {
+    pub async fn send(&self, peers: &mut Peers) -> Result<(Inbox, Option<Inserts>), EpochError> {
         let (mut updates, mut records, mut notes) =
             (SendBuffers::default(), SendBuffers::default(), MarkNotes::default());
         let homes = peers.homes();
@@ -110,7 +110,7 @@ impl Wave {
 }
 
 /// Moves a third of the vertices, by their ids, so that both cores keep the same placement.
-struct Scatter(u64);
+pub(in crate::lanes) struct Scatter(pub u64);
 
 impl<Graph: MovableGraph> Policy<Graph> for Scatter {
     fn wants_step(&mut self, _: &[LoadReport]) -> bool {

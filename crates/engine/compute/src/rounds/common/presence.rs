@@ -9,7 +9,7 @@ use tidewater_programs::TriangleLimit;
 
 /// Whether something was there before this superstep, and whether it is now. Several things together are `a & b`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Presence {
+pub(crate) enum Presence {
     Never = 0b00,
     Gone = 0b01,
     New = 0b10,
@@ -18,17 +18,17 @@ pub(super) enum Presence {
 
 impl Presence {
     #[inline]
-    fn of(before: bool, after: bool) -> Self {
+    pub(crate) fn of(before: bool, after: bool) -> Self {
         Self::from_bits(u8::from(before) | u8::from(after) << 1)
     }
 
     #[inline]
-    pub(super) fn from_bits(bits: u8) -> Self {
+    pub(crate) fn from_bits(bits: u8) -> Self {
         [Self::Never, Self::Gone, Self::New, Self::Kept][usize::from(bits & 0b11)]
     }
 
     #[inline]
-    pub(super) fn has_changed(self) -> bool {
+    pub(crate) fn has_changed(self) -> bool {
         matches!(self, Self::Gone | Self::New)
     }
 }

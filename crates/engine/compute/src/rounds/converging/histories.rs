@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Checked, IdIndex, PREFETCH_BATCH, Renumbering, Slot};
+use tidewater_graph::{Checked, PREFETCH_BATCH, Renumbering, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Word, is_same};
@@ -16,6 +16,7 @@ use tidewater_protocol::error::EpochError;
 use crate::exchange::SendBuffers;
 use crate::limits::rounds_converging_histories::SHARED_CHANGES_MAX;
 use crate::rounds::slot_vec::{SlotVec, SlotView};
+use crate::rounds::view::Ids;
 use crate::rounds::wire::{MALFORMED, known_slot, take_plain};
 
 pub(super) type Round = u32;
@@ -267,7 +268,7 @@ impl<Value: Word> Histories<Value> {
     }
 
     /// Writes whole histories, each for a worker that starts to mirror the vertex or to which it moves.
-    pub(super) fn write(&self, mut wanted: Vec<(Slot, Rank)>, index: &IdIndex) -> SendBuffers {
+    pub(super) fn write(&self, mut wanted: Vec<(Slot, Rank)>, index: &impl Ids) -> SendBuffers {
         wanted.sort_unstable();
         wanted.dedup();
         let (mut buffers, view) = (SendBuffers::default(), self.view());
@@ -285,7 +286,7 @@ impl<Value: Word> Histories<Value> {
     }
 
     /// Takes in one message from [`Histories::write`].
-    pub(super) fn read(&mut self, mut message: &[u8], index: &IdIndex) -> Result<(), EpochError> {
+    pub(super) fn read(&mut self, mut message: &[u8], index: &impl Ids) -> Result<(), EpochError> {
         let mut batch = Vec::with_capacity(PREFETCH_BATCH);
         while !message.is_empty() {
             batch.push((take_plain::<VertexId>(&mut message)?, take_entries(&mut message)?));
@@ -312,7 +313,7 @@ impl<Value: Word> Histories<Value> {
     }
 
     /// Drops the entries that no slot in use refers to, if there may be many.
-    pub(super) fn sweep_if_due(&mut self, index: &IdIndex) {
+    pub(super) fn sweep_if_due(&mut self, index: &impl Ids) {
         if self.lists.size() <= 2 * self.swept_size + index.slot_count() as usize / SLOTS_PER_UNSWEPT_ENTRY {
             return;
         }
@@ -361,6 +362,7 @@ fn take_entries<'a, Value: Word>(message: &mut &'a [u8]) -> Result<&'a [Entry<Va
 
 #[cfg(test)]
 mod tests {
+    use tidewater_graph::IdIndex;
     use tidewater_model::hash::mix;
 
     use super::*;

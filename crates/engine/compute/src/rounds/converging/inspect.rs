@@ -3,23 +3,24 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange};
+use tidewater_graph::{PREFETCH_BATCH, Slot, WeightChange};
 use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{ConvergingContext, ConvergingProgram, NeighbourChange, Vertex, Word, is_same};
 
 use super::agenda::{Agenda, Due};
 use super::histories::{Edit, HistoriesView, History, NEVER, Round};
 use crate::rounds::vertex::OwnedVertex;
+use crate::rounds::view::SlotView;
 
 /// Everything that is read to judge a history.
-pub(super) struct Inspector<'a, P: ConvergingProgram> {
+pub(super) struct Inspector<'a, P: ConvergingProgram, G> {
     pub program: &'a P,
     pub limit: Round,
     pub histories: HistoriesView<'a, P::Value>,
-    pub partition: &'a Partition,
+    pub partition: &'a G,
 }
 
-impl<'a, P: ConvergingProgram> Inspector<'a, P> {
+impl<P: ConvergingProgram, G: SlotView> Inspector<'_, P, G> {
     /// Steps the vertices that are due in a round, and returns the values that differ from their histories.
     pub(super) fn step(&self, round: Round, due: &[Due], agenda: &mut Agenda) -> Vec<(Slot, P::Value)> {
         let slots = Vec::from_iter(due.iter().map(|due| due.slot));
@@ -42,13 +43,12 @@ impl<'a, P: ConvergingProgram> Inspector<'a, P> {
     /// Rounds in which neither its inputs nor its history change are skipped.
     #[inline]
     fn first_difference(&self, slot: Slot, rounds: Range<Round>) -> Option<(Round, P::Value)> {
-        let vertex = OwnedVertex { partition: self.partition, slot, reads_activity: false };
-        let waking = self.program.waking_round(vertex.id()).min(self.limit as usize) as Round;
+        let waking = self.program.waking_round(self.partition.id(slot)).min(self.limit as usize) as Round;
         let (history, mut round) = (self.histories.of(slot), rounds.start);
         while round < rounds.end {
             let (previous, stored, end) = steady_from(&history, round);
             let context = Context {
-                vertex,
+                vertex: OwnedVertex { partition: self.partition, slot, reads_activity: false },
                 histories: self.histories,
                 previous_round: round - 1,
                 previous,
@@ -134,8 +134,8 @@ fn steady_from<Value: Word>(history: &History<Value>, round: Round) -> (Value, V
 }
 
 /// What a program sees of one vertex in one round.
-struct Context<'a, Value: Copy> {
-    vertex: OwnedVertex<'a>,
+struct Context<'a, Value: Copy, G> {
+    vertex: OwnedVertex<'a, G>,
     histories: HistoriesView<'a, Value>,
     previous_round: Round,
     previous: Value,
@@ -144,7 +144,7 @@ struct Context<'a, Value: Copy> {
     next_change: Cell<Round>,
 }
 
-impl<Value: Copy> Vertex for Context<'_, Value> {
+impl<Value: Copy, G: SlotView> Vertex for Context<'_, Value, G> {
     #[inline]
     fn id(&self) -> VertexId {
         self.vertex.id()
@@ -181,7 +181,7 @@ impl<Value: Copy> Vertex for Context<'_, Value> {
     }
 }
 
-impl<Value: Word> ConvergingContext<Value> for Context<'_, Value> {
+impl<Value: Word, G: SlotView> ConvergingContext<Value> for Context<'_, Value, G> {
     #[inline]
     fn value(&self) -> Value {
         self.previous

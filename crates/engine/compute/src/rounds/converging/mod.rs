@@ -32,10 +32,11 @@ use tidewater_protocol::memory::HISTORY_BYTES_PER_SENT_BYTE;
 use self::agenda::{Agenda, Due};
 use self::histories::{Edit, Histories, NEVER, Round};
 use self::inspect::{Inspector, after};
-use super::Computation;
+use super::open_ended::{Effort, OpenEnded};
 use super::publication::{Publication, PublicationWriter};
 use super::routing::{Recipient, Router, needed_after_moving};
 use super::vertex::OwnedVertex;
+use super::view::{Ids, SlotView};
 use super::visible::net_changes;
 use super::wire::{Keyed, known_slot};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -100,7 +101,7 @@ impl<P: ConvergingProgram> Converging<P> {
         }
     }
 
-    fn inspector<'a>(&'a mut self, partition: &'a Partition) -> (Inspector<'a, P>, &'a mut Agenda) {
+    fn inspector<'a, G>(&'a mut self, partition: &'a G) -> (Inspector<'a, P, G>, &'a mut Agenda) {
         let histories = self.histories.view();
         (Inspector { program: &self.program, limit: self.limit, histories, partition }, &mut self.agenda)
     }
@@ -110,14 +111,14 @@ impl<P: ConvergingProgram> Converging<P> {
     }
 
     /// Round 0. Created vertices get histories, and of the others it returns the starting values that have changed.
-    fn start(&mut self, due: &[Due], partition: &Partition) -> Vec<(Slot, P::Value)> {
+    fn start(&mut self, due: &[Due], partition: &impl SlotView) -> Vec<(Slot, P::Value)> {
         let (mut changed, mut router) = (Vec::new(), Router::new(self.workers));
         for &Due { slot, until } in due {
             let value = self.program.start(&OwnedVertex { partition, slot, reads_activity: false });
-            if partition.changes().created.contains(slot) {
+            if partition.is_created(slot) {
                 self.histories.reset(slot, value);
                 // In a full run, every mirror starts with zeros.
-                if !partition.changes().is_everything() || !is_same(value, P::Value::zeroed()) {
+                if !partition.is_everything() || !is_same(value, P::Value::zeroed()) {
                     let backfill = |recipient| self.backfills.push((slot, worker(recipient)));
                     router.route(slot, Hubs::Scanned, partition, |_, _| {}, backfill);
                 }
@@ -132,14 +133,14 @@ impl<P: ConvergingProgram> Converging<P> {
     }
 
     /// Stores an owned vertex's new value, which puts its own later rounds in doubt.
-    fn store(&mut self, slot: Slot, round: Round, value: P::Value, partition: &Partition) -> Edit<P::Value> {
+    fn store(&mut self, slot: Slot, round: Round, value: P::Value, partition: &impl SlotView) -> Edit<P::Value> {
         let was_restless = self.is_restless(slot);
         let edit = self.histories.set(slot, round, value);
         if was_restless || round == self.limit {
             let change = i64::from(self.is_restless(slot)) - i64::from(was_restless);
             self.restless_change = self.restless_change.wrapping_add_signed(change);
         }
-        if edit.end == NEVER && !self.edited.contains(slot) && !partition.changes().created.contains(slot) {
+        if edit.end == NEVER && !self.edited.contains(slot) && !partition.is_created(slot) {
             self.edited.insert(slot);
             self.former_results.push(edit.old);
         }
@@ -149,7 +150,12 @@ impl<P: ConvergingProgram> Converging<P> {
 
     /// Stores a round's changed values, and passes them on to the neighbours here. Returns them for the mirrors too, if
     /// there are any.
-    fn scatter(&mut self, round: Round, changed: &[(Slot, P::Value)], partition: &Partition) -> Option<SendBuffers> {
+    fn scatter(
+        &mut self,
+        round: Round,
+        changed: &[(Slot, P::Value)],
+        partition: &impl SlotView,
+    ) -> Option<SendBuffers> {
         let slots = Vec::from_iter(changed.iter().map(|&(slot, _)| slot));
         let edits = Vec::from_iter(changed.iter().map(|&(slot, value)| self.store(slot, round, value, partition)));
         let (mut router, mut to_mirrors) = (Router::new(self.workers), None::<SendBuffers>);
@@ -172,7 +178,7 @@ impl<P: ConvergingProgram> Converging<P> {
         &mut self,
         round: Round,
         message: &[Keyed<P::Value>],
-        partition: &Partition,
+        partition: &impl SlotView,
     ) -> Result<(), EpochError> {
         let (mut mirrors, mut edits) = (Vec::with_capacity(message.len()), Vec::with_capacity(message.len()));
         for batch in message.chunks(PREFETCH_BATCH) {
@@ -195,17 +201,17 @@ impl<P: ConvergingProgram> Converging<P> {
         Ok(())
     }
 
-    fn read_histories(&mut self, channel: Channel, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+    fn read_histories(&mut self, channel: Channel, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError> {
         inbox.messages(channel).try_for_each(|(_, message)| self.histories.read(message, partition.index()))
     }
 
-    fn write_results(&mut self, partition: &Partition) {
+    fn write_results(&mut self, partition: &impl SlotView) {
         let histories = self.histories.view();
         let edited = self.edited.as_slice().iter().zip(std::mem::take(&mut self.former_results));
         let changed =
-            edited.filter(|&(&slot, former)| !is_same(histories.of(slot).last(), former)).map(|(slot, _)| slot);
-        let created = partition.changes().created.as_slice().iter().filter(|&&slot| partition.exists(slot));
-        for &slot in changed.chain(created) {
+            edited.filter(|&(&slot, former)| !is_same(histories.of(slot).last(), former)).map(|(&slot, _)| slot);
+        let created = partition.created().filter(|&slot| partition.exists(slot));
+        for slot in changed.chain(created) {
             self.writer.row(partition.id(slot), &self.program.row(histories.of(slot).last()));
         }
         self.edited.clear();
@@ -219,32 +225,25 @@ fn worker(recipient: Recipient) -> Rank {
     }
 }
 
-impl<P: ConvergingProgram> Computation for Converging<P> {
+impl<P: ConvergingProgram> OpenEnded for Converging<P> {
+    const ROUNDS_MAX: usize = ROUND_LIMIT_MAX;
+
     fn schema(&self) -> &Schema {
         self.writer.schema()
     }
 
-    fn fixed_rounds(&self) -> usize {
-        1
-    }
-
-    fn rounds_max(&self) -> usize {
-        ROUND_LIMIT_MAX
-    }
-
-    fn begin(&mut self, slice_vertices: usize, partition: &Partition) {
+    fn begin(&mut self, slice_vertices: usize, partition: &impl SlotView) {
         (self.round, self.slice_vertices) = (Some(0), slice_vertices);
-        let changes = partition.changes();
-        let is_created = |slot| changes.created.contains(slot);
-        for &slot in changes.created.as_slice().iter().chain(&changes.reflagged) {
+        let is_created = |slot| partition.is_created(slot);
+        for slot in partition.created().chain(partition.remarked()) {
             if partition.exists(slot) {
                 self.agenda.add(slot, 0..NEVER);
             }
         }
         // A history has a change in the last round only if some earlier superstep has counted it.
         if self.restless.get() > 0 {
-            let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
-            let restless = vanished.filter(|&&slot| !is_created(slot) && self.is_restless(slot)).count();
+            let vanished = partition.touched().filter(|&slot| !partition.exists(slot));
+            let restless = vanished.filter(|&slot| !is_created(slot) && self.is_restless(slot)).count();
             self.restless_change = (restless as u64).wrapping_neg();
         }
 
@@ -260,7 +259,7 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         inspector.note_weights(&old_pairs, agenda);
     }
 
-    fn compute(&mut self, _exchange: usize, partition: &Partition, outbox: &mut Outbox) {
+    fn compute(&mut self, partition: &impl SlotView, outbox: &mut Outbox) {
         let Some(round) = self.round else { return };
         let due = self.agenda.take(round, self.slice_vertices);
         let changed = if round == 0 {
@@ -282,7 +281,7 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         outbox.add_for(self.number, Restless(std::mem::take(&mut self.restless_change)));
     }
 
-    fn absorb(&mut self, _exchange: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+    fn absorb(&mut self, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError> {
         let Some(round) = self.round else { return Ok(()) };
         self.read_histories(Channel::Backfill(self.number), partition, inbox)?;
         for message in inbox.plain_items(Channel::Values(self.number)) {
@@ -306,16 +305,13 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         Ok(())
     }
 
-    fn is_unfinished(&self) -> bool {
-        self.round.is_some()
-    }
-
-    fn has_converged(&self) -> bool {
-        self.restless.get() == 0
-    }
-
-    fn long_history_bytes(&self) -> u64 {
-        self.histories.own_list_bytes()
+    fn effort(&self) -> Effort {
+        Effort {
+            is_unfinished: self.round.is_some(),
+            is_unconverged: self.restless.get() > 0,
+            long_history_bytes: self.histories.own_list_bytes(),
+            is_overworked: false,
+        }
     }
 
     fn growth_bytes(&self, inbox: &Inbox) -> u64 {
@@ -327,12 +323,12 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         self.writer.take()
     }
 
-    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+    fn pack(&mut self, departing: &[Slot], partition: &impl SlotView, outbox: &mut Outbox) {
         let wanted = needed_after_moving(departing, Hubs::Scanned, partition);
         outbox.post(Channel::MigratedValues(self.number), self.histories.write(wanted, partition.index()));
     }
 
-    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+    fn unpack(&mut self, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError> {
         self.read_histories(Channel::MigratedValues(self.number), partition, inbox)
     }
 
@@ -345,12 +341,11 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         }
     }
 
-    fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+    fn take_over(&mut self, inbox: &Inbox) {
         self.restless = Checked::new(inbox.sum_for::<Restless>(self.number).0);
-        Ok(())
     }
 
-    fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
+    fn compact(&mut self, renumbering: &Arc<Renumbering>) {
         self.histories.compact(renumbering);
     }
 

@@ -29,7 +29,7 @@ use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 /// How many uses were reported in one exchange.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(super) struct ReportedUses(pub u64);
+pub(crate) struct ReportedUses(pub u64);
 
 impl Aggregate for ReportedUses {
     const TAG: [u8; 4] = *b"imei";
@@ -45,13 +45,12 @@ impl User {
     const SUSPECT: u16 = 1 << 15;
 
     fn of(slot: Slot, is_suspect: bool, partition: &Partition) -> Self {
-        let owner = partition.place(slot).owner();
+        Self::new(partition.place(slot).owner(), partition.is_flagged(slot), is_suspect)
+    }
+
+    fn new(owner: Rank, is_flagged: bool, is_suspect: bool) -> Self {
         assert!(owner < Self::FLAGGED.into(), "there are fewer workers than buckets");
-        Self(
-            owner as u16
-                + Self::FLAGGED * u16::from(partition.is_flagged(slot))
-                + Self::SUSPECT * u16::from(is_suspect),
-        )
+        Self(owner as u16 + Self::FLAGGED * u16::from(is_flagged) + Self::SUSPECT * u16::from(is_suspect))
     }
 
     fn owner(self) -> Rank {
@@ -66,44 +65,59 @@ impl User {
 /// A vertex's use of a handset as it is now, on its way to the handset's home.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct Use {
-    handset: u64,
+pub(crate) struct Use {
+    pub handset: u64,
     id: VertexId,
     user: User,
     has_ended: u8,
 }
 
+impl Use {
+    /// `standing` is whether the user is flagged and whether it is a suspect, or `None` if the use has ended.
+    pub(crate) fn new(handset: u64, id: VertexId, owner: Rank, standing: Option<(bool, bool)>) -> Self {
+        let (is_flagged, is_suspect) = standing.unwrap_or_default();
+        Self { handset, id, user: User::new(owner, is_flagged, is_suspect), has_ended: standing.is_none().into() }
+    }
+}
+
 /// What a vertex now sees of one handset's other users, on its way to the vertex's owner.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct Notice {
-    id: VertexId,
+pub(crate) struct Notice {
+    pub id: VertexId,
     handset: u64,
     others: UserCounts,
 }
 
 /// The users of the handsets whose home is one worker. A clone shares whatever has not changed since.
 #[derive(Clone, Default)]
-pub struct HandsetUsers(PairTable<User>);
+pub struct HandsetUsers(Vec<PairTable<User>>);
 
 impl HandsetUsers {
     /// A handset's users, ascending. A junk handset has none.
     pub fn ids(&self, handset: u64) -> Vec<VertexId> {
-        self.of(handset).into_iter().map(|(id, _)| id).collect()
-    }
-
-    fn of(&self, handset: u64) -> Vec<(VertexId, User)> {
-        let users = Vec::from_iter(self.0.with_first(handset).take(HANDSET_USERS_MAX + 1));
-        if users.len() > HANDSET_USERS_MAX { Vec::new() } else { users }
+        self.0.iter().flat_map(|table| users_of(table, handset)).map(|(id, _)| id).collect()
     }
 }
 
+/// Those of several lanes, which have no handset in common.
+impl FromIterator<Self> for HandsetUsers {
+    fn from_iter<Lanes: IntoIterator<Item = Self>>(lanes: Lanes) -> Self {
+        Self(lanes.into_iter().flat_map(|lane| lane.0).collect())
+    }
+}
+
+fn users_of(table: &PairTable<User>, handset: u64) -> Vec<(VertexId, User)> {
+    let users = Vec::from_iter(table.with_first(handset).take(HANDSET_USERS_MAX + 1));
+    if users.len() > HANDSET_USERS_MAX { Vec::new() } else { users }
+}
+
 /// One worker's side of counting, for one program.
-pub(super) struct Handsets {
+pub(crate) struct Handsets {
     /// The program's position in the settings.
     number: u8,
     homes: Homes,
-    users: HandsetUsers,
+    users: PairTable<User>,
     /// By owned vertex and handset, for the handsets that are shared.
     others: FilteredTable<UserCounts>,
     undo: UndoLog<UndoRecord>,
@@ -116,28 +130,22 @@ enum UndoRecord {
 }
 
 impl Handsets {
-    pub(super) fn new(number: u8, homes: Homes) -> Self {
-        Self {
-            number,
-            homes,
-            users: HandsetUsers::default(),
-            others: FilteredTable::default(),
-            undo: UndoLog::default(),
-        }
+    pub(crate) fn new(number: u8, homes: Homes) -> Self {
+        Self { number, homes, users: PairTable::default(), others: FilteredTable::default(), undo: UndoLog::default() }
     }
 
-    pub(super) fn users(&self) -> &HandsetUsers {
-        &self.users
+    pub(crate) fn users(&self) -> HandsetUsers {
+        HandsetUsers(vec![self.users.clone()])
     }
 
     /// What an owned vertex sees of each handset that it shares.
     #[inline]
-    pub(super) fn others(&self, id: VertexId) -> impl Iterator<Item = UserCounts> {
+    pub(crate) fn others(&self, id: VertexId) -> impl Iterator<Item = UserCounts> {
         self.others.with_first(id).map(|(_, others)| others)
     }
 
     /// Tells the homes how these uses stand now. One may have ended, and may be given more than once.
-    pub(super) fn report(
+    pub(crate) fn report(
         &self,
         uses: impl Iterator<Item = (Slot, u64)>,
         is_suspect: impl Fn(Slot) -> bool,
@@ -158,16 +166,22 @@ impl Handsets {
     }
 
     /// Takes in what was [reported](Self::report), and tells the owners of the users whose counts that changes.
-    pub(super) fn answer(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
-        let mut uses: Vec<Use> = items(inbox, Channel::HandsetUses(self.number))?;
+    pub(crate) fn answer(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
+        let notices = self.answer_all(items(inbox, Channel::HandsetUses(self.number))?);
+        outbox.post(Channel::OtherUsers(self.number), notices);
+        Ok(())
+    }
+
+    /// The same for some uses, among which are all that were reported of their handsets.
+    pub(crate) fn answer_all(&mut self, mut uses: Vec<Use>) -> SendBuffers {
         // A stable sort leaves the last report of each use last.
         uses.sort_by_key(|it| it.handset);
         let mut notices = SendBuffers::default();
         for uses in uses.chunk_by(|one, next| { one.handset } == { next.handset }) {
             let handset = uses[0].handset;
-            let before = with_others(self.users.of(handset));
+            let before = with_others(users_of(&self.users, handset));
             uses.iter().for_each(|&it| self.store_use(it));
-            let after = with_others(self.users.of(handset));
+            let after = with_others(users_of(&self.users, handset));
             for change in before.merge_join_by(after, |old, new| old.0.cmp(&new.0)) {
                 let (id, owner, others) = match change {
                     EitherOrBoth::Both(old, new) if old != new => new,
@@ -178,18 +192,17 @@ impl Handsets {
                 notices.write_plain(owner, &Notice { id, handset, others });
             }
         }
-        outbox.post(Channel::OtherUsers(self.number), notices);
-        Ok(())
+        notices
     }
 
     /// Takes in the homes' [answers](Self::answer). Returns the vertices whose counts have changed.
-    pub(super) fn absorb_answers(&mut self, inbox: &Inbox) -> Result<Vec<VertexId>, EpochError> {
+    pub(crate) fn absorb_answers(&mut self, inbox: &Inbox) -> Result<Vec<VertexId>, EpochError> {
         let notices: Vec<Notice> = items(inbox, Channel::OtherUsers(self.number))?;
         Ok(notices.into_iter().filter(|&notice| self.store_notice(notice)).map(|notice| notice.id).collect())
     }
 
     /// Sends departing vertices' counts with them, and tells their handsets' homes where they go.
-    pub(super) fn pack(
+    pub(crate) fn pack(
         &mut self,
         departing: &[Slot],
         is_suspect: impl Fn(Slot) -> bool,
@@ -205,20 +218,25 @@ impl Handsets {
             for (_, handset) in uses_of(slot, partition) {
                 uses.write_plain(self.homes.of(handset), &Use { handset, id, user, has_ended: 0 });
             }
-            for (handset, others) in Vec::from_iter(self.others.with_first(id)) {
-                notices.write_plain(user.owner(), &Notice { id, handset, others });
-                self.store_notice(Notice { id, handset, others: UserCounts::default() });
-            }
+            self.send_others(id, user.owner(), &mut notices);
         }
         outbox.post(Channel::HandsetUses(self.number), uses);
         outbox.post(Channel::OtherUsers(self.number), notices);
     }
 
+    /// Gives up a departing vertex's counts, and addresses them to its new owner.
+    pub(crate) fn send_others(&mut self, id: VertexId, owner: Rank, notices: &mut SendBuffers) {
+        for (handset, others) in Vec::from_iter(self.others.with_first(id)) {
+            notices.write_plain(owner, &Notice { id, handset, others });
+            self.store_notice(Notice { id, handset, others: UserCounts::default() });
+        }
+    }
+
     /// Goes by a new term's homes from now on, and gives up the handsets that have another home.
-    pub(super) fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+    pub(crate) fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
         self.homes = homes.clone();
         let mut buffers = SendBuffers::default();
-        let leaving = Vec::from_iter(self.users.0.iter().filter(|&((handset, _), _)| homes.of(handset) != rank));
+        let leaving = Vec::from_iter(self.users.iter().filter(|&((handset, _), _)| homes.of(handset) != rank));
         for ((handset, id), user) in leaving {
             buffers.write_plain(homes.of(handset), &Use { handset, id, user, has_ended: 0 });
             self.store_use(Use { handset, id, user, has_ended: 1 });
@@ -227,12 +245,12 @@ impl Handsets {
     }
 
     /// Takes in what [`Handsets::pack`] or [`Handsets::hand_over`] sent. Neither changes any count.
-    pub(super) fn absorb_moved(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+    pub(crate) fn absorb_moved(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         items(inbox, Channel::HandsetUses(self.number))?.into_iter().for_each(|it| self.store_use(it));
         self.absorb_answers(inbox).map(drop)
     }
 
-    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+    pub(crate) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         self.undo = std::mem::take(&mut self.undo).step(step, |record| match record {
             UndoRecord::Use(old) => self.store_use(old),
             UndoRecord::Notice(old) => _ = self.store_notice(old),
@@ -240,10 +258,10 @@ impl Handsets {
         Ok(())
     }
 
-    pub(super) fn digest(&self) -> StateDigest {
+    pub(crate) fn digest(&self) -> StateDigest {
         let hash =
             |(first, second), counts: UserCounts| checksum(mix_all([first, second]), bytemuck::bytes_of(&counts));
-        let users = self.users.0.iter().map(|(pair, user)| StateDigest {
+        let users = self.users.iter().map(|(pair, user)| StateDigest {
             results: hash(pair, user.counts()),
             local: mix_all([pair.0, pair.1, user.owner() as u64]),
         });
@@ -252,14 +270,14 @@ impl Handsets {
             .sum()
     }
 
-    fn store_use(&mut self, Use { handset, id, user, has_ended }: Use) {
-        let old = self.users.0.replace((handset, id), (has_ended == 0).then_some(user));
+    pub(crate) fn store_use(&mut self, Use { handset, id, user, has_ended }: Use) {
+        let old = self.users.replace((handset, id), (has_ended == 0).then_some(user));
         let old = Use { handset, id, user: old.unwrap_or(user), has_ended: old.is_none().into() };
         self.undo.record(|| UndoRecord::Use(old));
     }
 
     /// Returns whether the counts are new.
-    fn store_notice(&mut self, Notice { id, handset, others }: Notice) -> bool {
+    pub(crate) fn store_notice(&mut self, Notice { id, handset, others }: Notice) -> bool {
         let others = (others.sims > 0).then_some(others);
         let old = self.others.replace((id, handset), others);
         self.undo.record(|| UndoRecord::Notice(Notice { id, handset, others: old.unwrap_or_default() }));
@@ -268,7 +286,7 @@ impl Handsets {
 }
 
 /// A slot with each handset in its activity.
-pub(super) fn uses_of(slot: Slot, partition: &Partition) -> impl Iterator<Item = (Slot, u64)> {
+pub(crate) fn uses_of(slot: Slot, partition: &Partition) -> impl Iterator<Item = (Slot, u64)> {
     partition.activity(slot).handsets().map(move |link| (slot, link.value))
 }
 

@@ -29,10 +29,11 @@ use tidewater_protocol::memory::CREDIT_BYTES_PER_SENT_BYTE;
 
 use self::budget::ProbeBudget;
 use self::sides::{Side, Sides};
-use super::Computation;
+use super::open_ended::{Effort, OpenEnded};
 use super::publication::{Publication, PublicationWriter};
 use super::slot_vec::SlotVec;
 use super::vertex::OwnedVertex;
+use super::view::{Ids, SlotView};
 use super::watch::note_progress;
 use super::wire::{Keyed, known_slot};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -87,7 +88,7 @@ impl<P: TriangleProgram> Triangles<P> {
         }
     }
 
-    fn send_sizes(&mut self, partition: &Partition) -> SendBuffers {
+    fn send_sizes(&mut self, partition: &impl SlotView) -> SendBuffers {
         let (waiting, mut buffers) = (&mut self.waiting[SIZES as usize], SendBuffers::default());
         for slot in waiting.split_off(waiting.len().saturating_sub(self.slice_vertices)) {
             let sides = self.sides.at(slot, partition);
@@ -99,7 +100,7 @@ impl<P: TriangleProgram> Triangles<P> {
     }
 
     /// Sends a slice of the lists, and looks up those that are needed here. Returns `None` if none is for another worker.
-    fn send_lists(&mut self, partition: &Partition) -> Option<SendBuffers> {
+    fn send_lists(&mut self, partition: &impl SlotView) -> Option<SendBuffers> {
         let (mut buffers, mut listed) = (None::<SendBuffers>, 0);
         // The work is the square of a dense vertex's list, and only between slices can it be given up.
         let spent_max = self.budget.next_check();
@@ -132,14 +133,14 @@ impl<P: TriangleProgram> Triangles<P> {
     }
 
     /// Of a changed side's two ends, the one that is lower in this order sends its list.
-    fn order(&self, slot: Slot, partition: &Partition) -> (u64, VertexId) {
+    fn order(&self, slot: Slot, partition: &impl SlotView) -> (u64, VertexId) {
         let size =
             if partition.owns(slot) { self.sides.at(slot, partition).size() } else { self.sizes.view().get(slot) };
         (size, partition.id(slot))
     }
 
     /// Credits the triangles on each side for which `sender` has sent its list here.
-    fn look_up(&mut self, sender: Slot, list: &[Listed<Slot>], partition: &Partition) {
+    fn look_up(&mut self, sender: Slot, list: &[Listed<Slot>], partition: &impl SlotView) {
         let ids = |a, b| {
             let (a, b) = (partition.id(a), partition.id(b));
             (a.min(b), a.max(b))
@@ -167,7 +168,7 @@ impl<P: TriangleProgram> Triangles<P> {
         }
     }
 
-    fn send_credits(&mut self, partition: &Partition) -> SendBuffers {
+    fn send_credits(&mut self, partition: &impl SlotView) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         for (slot, credit) in std::mem::take(&mut self.credits).into_iter().filter(|&(_, it)| it != 0).sorted() {
             buffers.write_plain(partition.place(slot).owner(), &Keyed { id: partition.id(slot), data: credit });
@@ -175,7 +176,7 @@ impl<P: TriangleProgram> Triangles<P> {
         buffers
     }
 
-    fn write_results(&mut self, partition: &Partition) {
+    fn write_results(&mut self, partition: &impl SlotView) {
         for slot in self.stale.take_sorted().into_iter().filter(|&slot| partition.exists(slot)) {
             let row =
                 self.program.row(&OwnedVertex { partition, slot, reads_activity: false }, self.counts.view().get(slot));
@@ -188,7 +189,7 @@ impl<P: TriangleProgram> Triangles<P> {
 }
 
 /// The other workers that own any of these vertices, each once.
-fn other_owners(slots: impl Iterator<Item = Slot>, partition: &Partition) -> impl Iterator<Item = Rank> {
+fn other_owners(slots: impl Iterator<Item = Slot>, partition: &impl SlotView) -> impl Iterator<Item = Rank> {
     let owners = slots.map(|slot| partition.place(slot).owner());
     owners.filter(|&owner| owner != partition.rank()).sorted_unstable().dedup()
 }
@@ -196,7 +197,7 @@ fn other_owners(slots: impl Iterator<Item = Slot>, partition: &Partition) -> imp
 /// Each number in a channel, with the slot of its vertex.
 fn for_each_number<T: bytemuck::Pod>(
     channel: Channel,
-    partition: &Partition,
+    partition: &impl SlotView,
     inbox: &Inbox,
     mut visit: impl FnMut(Slot, T),
 ) -> Result<(), EpochError> {
@@ -209,29 +210,28 @@ fn for_each_number<T: bytemuck::Pod>(
     Ok(())
 }
 
-impl<P: TriangleProgram> Computation for Triangles<P> {
+impl<P: TriangleProgram> OpenEnded for Triangles<P> {
+    const ROUNDS_MAX: usize = u8::MAX as usize;
+
     fn schema(&self) -> &Schema {
         self.writer.schema()
     }
 
-    fn fixed_rounds(&self) -> usize {
-        1
-    }
-
-    fn begin(&mut self, slice_vertices: usize, partition: &Partition) {
+    fn begin(&mut self, slice_vertices: usize, partition: &impl SlotView) {
         (self.stage, self.slice_vertices) = (Some(SIZES), slice_vertices);
         self.sides = Sides::of(partition);
         self.budget.begin(self.sides.changed_ends() as u64);
-        let (vertices, changes) = (self.sides.vertices(partition), partition.changes());
-        changes.created.as_slice().iter().for_each(|&slot| _ = self.counts.set(slot, 0));
+        let vertices = self.sides.vertices(partition);
+        partition.created().for_each(|slot| _ = self.counts.set(slot, 0));
         // An edge that has only turned round changes no side, and yet the program can see it in an out-degree.
-        let turned = changes.weights.iter().filter(|it| (it.before.made > 0) != (it.after.made > 0)).map(|it| it.slot);
-        self.stale.extend(vertices.iter().chain(changes.created.as_slice()).chain(&changes.reflagged).copied());
+        let turned =
+            partition.weight_changes().filter(|it| (it.before.made > 0) != (it.after.made > 0)).map(|it| it.slot);
+        self.stale.extend(vertices.iter().copied().chain(partition.created()).chain(partition.remarked()));
         self.stale.extend(turned);
         self.waiting = [vertices.clone(), vertices];
     }
 
-    fn compute(&mut self, _exchange: usize, partition: &Partition, outbox: &mut Outbox) {
+    fn compute(&mut self, partition: &impl SlotView, outbox: &mut Outbox) {
         match self.stage {
             None => return,
             Some(SIZES) => outbox.post(Channel::Sizes(self.number), self.send_sizes(partition)),
@@ -249,7 +249,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         }
     }
 
-    fn absorb(&mut self, _exchange: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+    fn absorb(&mut self, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError> {
         if self.stage.is_none() {
             return Ok(());
         }
@@ -274,12 +274,8 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         Ok(())
     }
 
-    fn is_overworked(&self) -> bool {
-        self.budget.is_overspent()
-    }
-
-    fn is_unfinished(&self) -> bool {
-        self.stage.is_some()
+    fn effort(&self) -> Effort {
+        Effort { is_unfinished: self.stage.is_some(), is_overworked: self.budget.is_overspent(), ..Effort::default() }
     }
 
     fn growth_bytes(&self, inbox: &Inbox) -> u64 {
@@ -290,7 +286,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         self.writer.take()
     }
 
-    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+    fn pack(&mut self, departing: &[Slot], partition: &impl SlotView, outbox: &mut Outbox) {
         let mut buffers = SendBuffers::default();
         for &slot in departing {
             let item = Keyed { id: partition.id(slot), data: self.counts.view().get(slot) };
@@ -299,7 +295,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         outbox.post(Channel::MigratedState(self.number), buffers);
     }
 
-    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+    fn unpack(&mut self, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError> {
         let channel = Channel::MigratedState(self.number);
         for_each_number(channel, partition, inbox, |slot, count| _ = self.counts.set(slot, count))
     }
@@ -309,7 +305,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         self.writer.set_homes(homes);
     }
 
-    fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
+    fn compact(&mut self, renumbering: &Arc<Renumbering>) {
         self.counts.compact(renumbering);
     }
 

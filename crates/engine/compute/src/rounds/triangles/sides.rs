@@ -1,9 +1,10 @@
 //! The edge pairs of owned vertices as the sides of triangles, before a superstep's updates and after them.
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::Slot;
 use tidewater_model::Weights;
 
+use crate::rounds::view::SlotView;
 use crate::rounds::visible::net_changes;
 
 /// How many directed edges joined two vertices before this superstep, and how many do now: 0, 1 or 2.
@@ -29,11 +30,11 @@ pub(super) struct Sides {
 }
 
 impl Sides {
-    pub(super) fn of(partition: &Partition) -> Self {
+    pub(super) fn of(partition: &impl SlotView) -> Self {
         let pairs = net_changes(partition, |before, after| before.edges() != after.edges()).into_iter();
         let side = |before: Weights, after: Weights| Side { before: before.edges() as u8, after: after.edges() as u8 };
         let changed = pairs.map(|pair| (pair.slot, pair.other, side(pair.before, pair.after))).collect();
-        Self { changed, is_full_run: partition.changes().is_everything() }
+        Self { changed, is_full_run: partition.is_everything() }
     }
 
     /// How many ends of changed sides are owned here, unless this is a full run.
@@ -42,7 +43,7 @@ impl Sides {
     }
 
     /// The vertices that have a changed side, in order.
-    pub(super) fn vertices(&self, partition: &Partition) -> Vec<Slot> {
+    pub(super) fn vertices(&self, partition: &impl SlotView) -> Vec<Slot> {
         if self.is_full_run {
             return partition.owned().collect();
         }
@@ -50,7 +51,7 @@ impl Sides {
     }
 
     /// The sides of one owned vertex.
-    pub(super) fn at<'a>(&'a self, slot: Slot, partition: &'a Partition) -> VertexSides<'a> {
+    pub(super) fn at<'a, G>(&'a self, slot: Slot, partition: &'a G) -> VertexSides<'a, G> {
         let rest = &self.changed[self.changed.partition_point(|side| side.0 < slot)..];
         let changed = &rest[..rest.partition_point(|side| side.0 == slot)];
         VertexSides { slot, changed, is_full_run: self.is_full_run, partition }
@@ -58,15 +59,22 @@ impl Sides {
 }
 
 /// One owned vertex's sides.
-#[derive(Clone, Copy)]
-pub(super) struct VertexSides<'a> {
+pub(super) struct VertexSides<'a, G> {
     slot: Slot,
     changed: &'a [(Slot, Slot, Side)],
     is_full_run: bool,
-    partition: &'a Partition,
+    partition: &'a G,
 }
 
-impl VertexSides<'_> {
+impl<G> Clone for VertexSides<'_, G> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<G> Copy for VertexSides<'_, G> {}
+
+impl<G: SlotView> VertexSides<'_, G> {
     /// About how many there are. It costs nothing to find, even at a hub.
     pub(super) fn size(self) -> u64 {
         (self.partition.degree(self.slot) + self.changed.len()) as u64

@@ -1,0 +1,49 @@
+//! Which vertices are hubs.
+//!
+//! Being a hub changes how a vertex gets its inputs, never what it computes. So promotion can wait for the end of a
+//! superstep, when its owner has every neighbour's values to tally. Demotion cannot wait: a vertex that has shrunk
+//! needs those values again at once, which costs that superstep one more exchange.
+
+use tidewater_host::Lanes;
+use tidewater_lanes::{Place, VertexRef};
+
+use super::phases::{runner, staged};
+use crate::exchange::{Channel, Outbox, SendBuffers};
+use crate::lanes::apply::Shard;
+use crate::rounds::hubs::should_be_hub;
+
+/// The owned vertices that a superstep has brought across the line, with their new places.
+pub(super) struct Reclassified {
+    pub demoted: Vec<VertexRef>,
+    pub promoted: Vec<VertexRef>,
+}
+
+impl Reclassified {
+    pub(super) fn of(shard: &Shard, lanes: &Lanes) -> Self {
+        let touched = shard.changes().iter().map(|changes| changes.touched.len()).sum::<usize>();
+        let by_lane = runner(lanes, touched / 16).map(shard.changes(), |lane, changes| {
+            let (lane, mut crossed) = (&shard.store().lanes()[lane], Vec::new());
+            for [far, now] in staged(&changes.touched, 16) {
+                far.into_iter().for_each(|&slot| lane.fetch_head(slot));
+                let Some(&slot) = now else { continue };
+                let (head, degree) = (lane.head(slot), lane.degrees(slot).all as usize);
+                let is_hub = should_be_hub(head.place().is_hub(), degree);
+                if is_hub != head.place().is_hub() {
+                    crossed.push(VertexRef { id: head.id(), place: Place::new(head.place().owner(), is_hub) });
+                }
+            }
+            crossed
+        });
+        let (promoted, demoted) = by_lane.into_iter().flatten().partition(|vertex| vertex.place.is_hub());
+        Self { demoted, promoted }
+    }
+}
+
+/// Hubs have neighbours, or former neighbours, nearly everywhere, so every worker is told.
+pub(super) fn announce(vertices: &[VertexRef], workers: usize) -> Outbox {
+    let mut buffers = SendBuffers::default();
+    for vertex in vertices {
+        (0..workers).for_each(|rank| buffers.write(rank, vertex));
+    }
+    Outbox::of(Channel::Places, buffers)
+}

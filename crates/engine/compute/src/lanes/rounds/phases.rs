@@ -1,0 +1,171 @@
+//! What the phases of computing have in common: handing messages to lanes, and asking for memory ahead of its use.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytemuck::Pod;
+use parking_lot::Mutex;
+use tidewater_host::{LaneRunner, Lanes, Post};
+use tidewater_lanes::{Lane, Place, Slot};
+use tidewater_model::VertexId;
+use tidewater_protocol::containment;
+use tidewater_protocol::error::EpochError;
+
+use crate::exchange::{Channel, Inbox};
+
+/// A phase with fewer items takes less time than waking threads for it would.
+const SHARED_ITEMS_MIN: usize = 48;
+
+/// What runs a phase that has so many items in all.
+pub(in crate::lanes) fn runner(lanes: &Lanes, items: usize) -> Lanes {
+    if items < SHARED_ITEMS_MIN { Lanes::in_turn(lanes.count()) } else { lanes.clone() }
+}
+
+/// The same lanes, with which a program's panic on any thread is as if it had been on the caller's.
+pub(super) fn containing(lanes: &Lanes) -> Lanes {
+    struct Containing(Lanes);
+
+    impl LaneRunner for Containing {
+        fn each_lane(&self, _count: usize, job: &(dyn Fn(usize) + Sync)) {
+            let failures = Mutex::new(Vec::new());
+            self.0
+                .run(&|lane| containment::contain(|| job(lane)).unwrap_or_else(|it| failures.lock().push((lane, it))));
+            if let Some((_, failure)) = failures.into_inner().into_iter().min_by_key(|&(lane, _)| lane) {
+                containment::pass_on(failure);
+            }
+        }
+    }
+
+    Lanes::new(lanes.count(), Arc::new(Containing(lanes.clone())))
+}
+
+/// Readings of a head that check it first, for what is computed with or sent.
+pub(in crate::lanes) trait CheckedHeads {
+    fn id(&self, slot: Slot) -> VertexId;
+    fn place(&self, slot: Slot) -> Place;
+}
+
+impl CheckedHeads for Lane {
+    #[inline(always)]
+    fn id(&self, slot: Slot) -> VertexId {
+        self.head(slot).check().id()
+    }
+
+    #[inline(always)]
+    fn place(&self, slot: Slot) -> Place {
+        self.head(slot).check().place()
+    }
+}
+
+/// Walks a list in stages, each `distance` items behind the one before, so that every stage but the last can ask for the
+/// memory that the next will read. A stage has `None` while it is before the list or beyond it.
+#[inline(always)]
+pub(in crate::lanes) fn staged<T, const STAGES: usize>(
+    items: &[T],
+    distance: usize,
+) -> impl Iterator<Item = [Option<&T>; STAGES]> {
+    let distance = distance.min(items.len());
+    (0..items.len() + (STAGES - 1) * distance).map(
+        #[inline(always)]
+        move |front| {
+            let mut stages = [None; STAGES];
+            for (behind, stage) in stages.iter_mut().enumerate() {
+                *stage = items.get(front.wrapping_sub(behind * distance));
+            }
+            stages
+        },
+    )
+}
+
+/// A lane's mail as one list.
+pub(in crate::lanes) fn mail_of<T: Clone>(post: &Post<T>, lane: usize) -> Cow<'_, [T]> {
+    let mut batches = post.batches(lane).filter(|batch| !batch.is_empty());
+    match (batches.next(), batches.next()) {
+        (only, None) => Cow::Borrowed(only.unwrap_or_default()),
+        _ => Cow::Owned(Vec::from_iter(post.batches(lane)).concat()),
+    }
+}
+
+/// Hands each item of a channel to the lane that `lane_of` names, in the channel's order.
+pub(in crate::lanes) fn deliver<T: Pod + Send>(
+    inbox: &Inbox,
+    channel: Channel,
+    lanes: &Lanes,
+    lane_of: impl Fn(&T) -> usize + Sync,
+) -> Result<Post<T>, EpochError> {
+    let (mut post, count) = (Post::new(lanes), inbox.bytes(channel) as usize / size_of::<T>());
+    if inbox.bytes(channel) > 0 {
+        // Copying an item is a small part of the work that any other phase has with one.
+        runner(lanes, count / 16).try_each(post.senders(), |lane, mail| {
+            for run in inbox.shared_plain_items::<T>(channel, lanes, lane) {
+                run?.1.iter().for_each(|item| mail.send(lane_of(item), *item));
+            }
+            Ok::<_, EpochError>(())
+        })?;
+    }
+    Ok(post)
+}
+
+/// The slots of the vertices that some messages name, all of which must be known to this lane.
+pub(in crate::lanes) fn known_slots<T>(
+    lane: &Lane,
+    items: &[T],
+    id_of: impl Fn(&T) -> VertexId,
+) -> Result<Vec<Slot>, EpochError> {
+    let mut slots = Vec::with_capacity(items.len());
+    for [far, near, now] in staged(items, 8) {
+        far.into_iter().for_each(|item| lane.fetch_bucket(id_of(item)));
+        near.into_iter().for_each(|item| _ = lane.fetch_guess(id_of(item)));
+        if let Some(item) = now {
+            slots.push(known(lane.find(id_of(item)))?);
+        }
+    }
+    Ok(slots)
+}
+
+#[inline]
+pub(in crate::lanes) fn known(slot: Option<Slot>) -> Result<Slot, EpochError> {
+    let Some(slot) = slot else {
+        return Err(EpochError::Inconsistent("a message came for a vertex that is not known here"));
+    };
+    Ok(slot)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::AssertUnwindSafe;
+
+    use super::*;
+
+    /// Each lane on a new thread.
+    struct Threads;
+
+    impl LaneRunner for Threads {
+        fn each_lane(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+            std::thread::scope(|scope| (0..count).for_each(|lane| drop(scope.spawn(move || job(lane)))));
+        }
+    }
+
+    #[test]
+    fn a_panic_on_another_thread_is_its_programs_unless_it_is_the_engines() {
+        let lanes = containing(&Lanes::new(3, Arc::new(Threads)));
+        let run = |fail: fn()| {
+            containment::contain(|| lanes.run(&|lane| containment::blame("mine", if lane == 1 { fail } else { || () })))
+        };
+        let failure = run(|| containment::broken_rule("oops")).unwrap_err();
+        assert_eq!(failure.to_string(), r#"the program "mine" panicked: oops"#);
+        assert!(std::panic::catch_unwind(AssertUnwindSafe(|| run(|| panic!("an invariant")))).is_err());
+    }
+
+    #[test]
+    fn every_stage_sees_each_item_once_and_after_the_stage_before() {
+        for length in [0, 1, 3, 20] {
+            let items = Vec::from_iter(0..length);
+            let steps = Vec::from_iter(staged::<_, 3>(&items, 4));
+            for stage in 0..3 {
+                assert!(steps.iter().filter_map(|step| step[stage]).eq(&items));
+            }
+            assert!(steps.iter().all(|step| step.iter().flatten().is_sorted_by(|early, late| early > late)));
+        }
+    }
+}
