@@ -122,7 +122,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [A damaged length in shared memory could skip messages](false-wrap-skips-messages.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
-- [A feed stalled for two minutes while it stood aside from its group](feed-stalls-while-it-stands-aside.md)
+- [A feed stalled for minutes while it looked through its dead letters](feed-stalls-while-it-stands-aside.md)
 - [A feed and an import could miss each other's calls](feed-and-import-miss-each-other.md)
 - [A feed never read the calls of a skipped position again](feed-does-not-read-skipped-calls-again.md)
 - [With `--same-calls`, a feed left out every call that equalled a row](feed-drops-a-second-equal-call.md)

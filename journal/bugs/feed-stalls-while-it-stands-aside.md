@@ -1,20 +1,24 @@
-# A feed stalled for two minutes while it stood aside from its group
+# A feed stalled for minutes while it looked through its dead letters
 
-**Open. The cause is not known.**
+## How it showed
 
-`feeds::stops::a_feed_stops_rather_than_drop_a_call` failed in one of three whole runs of the suite, at `d568f34c`. In its scene `on_more_letters_than_can_stay_open`, only 127,237 of 270,000 calls had arrived when the test gave up. Nothing suggests that a call was lost.
+`feeds::stops::a_feed_stops_rather_than_drop_a_call` failed in one of three whole runs of the suite. In its scene `on_more_letters_than_can_stay_open`, 127,237 of 270,000 calls had arrived after three minutes.
+The feed's log showed it standing aside from its group, and joining that 115 s later.
 
-The feed's log had four lines:
+## A wrong guess
 
-| Time | What it said |
-|---|---|
-| 0 s | The group `mended` has members that may not feed this cluster |
-| 0.2 s | It follows the topic in a group of its own |
-| 2 s | The dead letters hold 70,437 calls that are applied |
-| 115 s | It follows the topic in `mended` |
+The group got the blame, and closing the old consumer was the first suspect. The count refuted that. The 70,437 recovered letters left only 56,800 for both feeds, which is about what the first one's budget of gaps allows. So the second had applied nothing in either group.
 
-Several scenes run side by side and use the name `mended`, so this feed probably met another's member, and was right to stand aside. It should have gone on feeding there, and then moved at once. The 113 s were spent either in the other group or in leaving it.
-Closing the old consumer is the first suspect. `group.rs` is as in `5268c5a4`, but the follower has changed since.
+## The cause
 
-Twelve copies of the test at once overloaded the machine, and told nothing: two passed, three failed earlier as processes did not start or ended wrongly, and seven were cut off at 140 s. Next, take the feed's stacks when a run passes 75 s.
-A name of its own for each scene's group would probably make the test pass, and hide the stall, so the test is unchanged.
+Recovered letters can use ids beyond the feed's mark. Before it resumes, a feed then makes sure that some letter has those ids, by reading all of them with a probe, once for each partition.
+A probe's queue holds 1,000 records, and whenever a fetch fills a queue, Kafka's library rests for `fetch.queue.backoff.ms`, which is a second. So it read about one batch a second.
+Whether the scene met this depended on where the first feed's last batch had ended.
+
+Two other consumers had already been given a short rest, each by itself.
+
+## The fix
+
+Every consumer of a feed rests for 5 ms, in the one list that all share.
+
+`on_used_ids_without_a_pause_for_each_batch_of_letters` has 200 such batches. Before the fix it gave up after three minutes, and in that run the old scene failed too, at 128,852 calls.

@@ -33,8 +33,9 @@ const BROKERS_CHOICE: i32 = -1;
 const CONSUMER_FIXED: &[(&str, &str)] =
     &[("enable.auto.commit", "false"), ("isolation.level", "read_committed"), ("message.max.bytes", "1000")];
 /// The library unpacks all that a fetch brings at once, and zstd can unpack to 32,768 times the size. A first batch comes
-/// whole however large it is.
-const CONSUMER_TUNED: &[(&str, &str)] = &[("check.crcs", "true"), ("fetch.max.bytes", "16384")];
+/// whole however large it is. Whenever a fetch fills its queue the library rests, by default for a whole second.
+const CONSUMER_TUNED: &[(&str, &str)] =
+    &[("check.crcs", "true"), ("fetch.max.bytes", "16384"), ("fetch.queue.backoff.ms", "5")];
 /// Records are taken from a consumer until their keys, values and headers pass this.
 const ARRIVAL_BYTES_MAX: usize = 32 << 20;
 /// What the library takes for a header besides its name and value.
@@ -51,7 +52,6 @@ const STEPPING_FIXED: &[(&str, &str)] = &[
     ("auto.offset.reset", "error"),
     ("enable.partition.eof", "true"),
     ("fetch.wait.max.ms", "5"),
-    ("fetch.queue.backoff.ms", "5"),
     ("queued.min.messages", "1000"),
 ];
 

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 /// A feed of ordinary records stays well below this.
 const RESIDENT_BYTES_MAX: usize = 384 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-const WITHOUT_PREFETCH: &[(&str, &str)] = &[("queued.min.messages", "1"), ("fetch.queue.backoff.ms", "5")];
+const WITHOUT_PREFETCH: &[(&str, &str)] = &[("queued.min.messages", "1")];
 
 /// Memory is the whole process's, and so is this.
 static IS_PREFETCH_OFF: AtomicBool = AtomicBool::new(false);

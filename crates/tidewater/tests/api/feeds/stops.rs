@@ -1,7 +1,7 @@
 //! A feed that cannot go on without dropping calls stops, and says what to do.
 
 use rdkafka::admin::{AlterConfig, ResourceSpecifier};
-use rdkafka::producer::Producer;
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use tidewater_gateway::Role;
 
 use super::*;
@@ -10,7 +10,7 @@ use crate::admission::Site;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..13, async |scene| match scene {
+    in_parallel(0..14, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
@@ -23,6 +23,7 @@ async fn a_feed_stops_rather_than_drop_a_call() {
         9 => on_calls_that_were_compacted_while_it_was_away(&kafka).await,
         10 => no_transaction_is_taken_for_a_hole(&kafka).await,
         11 => before_it_applies_a_record_of_a_topic_that_was_made_anew(&kafka).await,
+        12 => on_used_ids_without_a_pause_for_each_batch_of_letters(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -390,6 +391,28 @@ async fn on_ids_that_another_writer_has_used(kafka: &Kafka) {
     assert_stops(&mut feed("renamed --source untaken"), "Give --count-again");
     let _renamed = feed("renamed --source untaken --count-again");
     assert_eq!(await_calls(&cluster, 56).await, 56);
+}
+
+/// It looks for a letter that has those ids. Each batch fills its queue, for which the library would rest a second.
+async fn on_used_ids_without_a_pause_for_each_batch_of_letters(kafka: &Kafka) {
+    for topic in ["lettered", "lettered-dead-letters"] {
+        kafka.create(topic, 1).await;
+    }
+    let mut config = kafka.config();
+    config.set("batch.num.messages", "2000").set("linger.ms", "1000").set("queue.buffering.max.messages", "0");
+    let producer: BaseProducer = config.create().unwrap();
+    for _ in 0..2_000 * (PATIENCE.as_secs() + 20) {
+        producer.send(BaseRecord::<(), _>::to("lettered-dead-letters").payload("no letter")).unwrap();
+    }
+    producer.flush(PATIENCE).unwrap();
+    let cluster = start(&["--workers", "1"]).await;
+    producer.send(BaseRecord::<(), _>::to("lettered").payload(r#"{"src": 1, "dst": 2}"#)).unwrap();
+    producer.flush(PATIENCE).unwrap();
+    let mut feed = kafka.feed(&cluster, "calls --topic lettered");
+    await_calls(&cluster, 1).await;
+    let batch = Batch::numbered(Source::new("kafka:lettered:0").unwrap(), 4, [Change::Unflag(1)]);
+    cluster.client().for_feed().write(&batch).await.unwrap();
+    assert_stops(&mut feed, "kafka:lettered:0:used --below 5");
 }
 
 /// Every other record lacks the field that the first mapping wants, so each leaves a gap.
