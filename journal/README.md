@@ -12,6 +12,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
 | [superstep-chain](superstep-chain.md) | The waits between a cutoff and a read, and overlapping them with the next superstep |
 | [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
+| [lasting-alerts](lasting-alerts.md) | Stored rules on several programs, and alerts that stay open |
 | [fault-model](fault-model.md) | Attempts to refute that four bugs cannot be mended, and what became of each bug of release 0.1.0 |
 | [anchors](anchors.md) | Why coordinators witness both logs in the place of receipts in the store, what that costs, and what pauses now |
 | [witnesses-that-cannot-know](witnesses-that-cannot-know.md) | Pausing in the place of guessing: lost disks, unseen rebuilds, imports with one copy, disputes, pins and standbys |

@@ -253,7 +253,7 @@ def test_a_query_plus_the_alerts_of_its_rule_equals_a_later_query(start: Callabl
             assert matching == {id for (id,) in answer.rows}, rule
         assert told == {True, False}, rule
 
-    for rule, status in [("score > 1 AND depth < 2", 422), ("NOT flagged", 422), ("score >", 400)]:
+    for rule, status in [("score > 1 AND id < 2", 422), ("NOT flagged", 422), ("score >", 400)]:
         with pytest.raises(tidewater.Refused) as refusal:
             next(client.alerts_where(rule))
         assert refusal.value.status == status

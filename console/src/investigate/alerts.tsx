@@ -135,7 +135,7 @@ export function Alerts() {
       {!isByRule && isRefused && (
         <p class="notice">A threshold is a whole number from 1 to 1000, so it stays {threshold}.</p>
       )}
-      {isByRule && !rule && <p class="remark">A rule is a condition in SQL on one program's columns.</p>}
+      {isByRule && !rule && <p class="remark">A rule is a condition in SQL on a subscriber's results.</p>}
       {isByRule ? (
         rule && <Feed key={rule} interest={{ where: rule }} />
       ) : (

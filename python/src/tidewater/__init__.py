@@ -47,6 +47,7 @@ from .errors import (
     TidewaterError,
     Unreachable,
 )
+from .rules import Rule, Rules
 from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
 
 __all__ = [
@@ -91,6 +92,8 @@ __all__ = [
     "RingParts",
     "Rings",
     "Rows",
+    "Rule",
+    "Rules",
     "Source",
     "Stamp",
     "Status",

@@ -33,6 +33,7 @@ from .answers import (
     Written,
 )
 from .errors import IncompleteWarning, LateWarning, Refused, RepeatsWarning, TidewaterError
+from .rules import Rules
 from .updates import Clear, Flag, Insert, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
@@ -95,6 +96,8 @@ class Client:
         )
         self._lock = PerProcess(threading.Lock)
         self._floor = Stamp(superstep=0, cutoff=0)
+        self.rules = Rules(self._gateways, self.query)
+        """The rules that the cluster keeps for its feeds of alerts."""
 
     def __enter__(self) -> Self:
         return self
@@ -292,7 +295,7 @@ class Client:
         return self._alerts(_COLUMNS, {"threshold": threshold, "program": program, "column": column}, after)
 
     def alerts_where(self, condition: str, *, after: int | str | None = None) -> Iterator[ColumnEvent]:
-        """The same for a rule: a condition in SQL on one program's columns. Each alert says if it now `matches`."""
+        """The same for a rule: a condition in SQL on a subscriber's results. Each alert says if it now `matches`."""
         return self._alerts(_COLUMNS, {"where": condition}, after)
 
     def _alerts(self, decoder: msgspec.json.Decoder[_E], query: Query, after: int | str | None) -> Iterator[_E]:

@@ -40,9 +40,10 @@ impl Subscription {
 pub enum Interest {
     /// The values that cross a threshold.
     Threshold(Subscription),
-    /// The subscribers that begin or cease to match a rule. Each alert has `id`, the program's columns and `matches`.
+    /// The subscribers that begin or cease to match a rule. Each alert has `id`, `matches`, and the columns of the first
+    /// program that it reads.
     Rule {
-        /// A condition in SQL on one program's columns, such as `score >= 500 AND NOT flagged`.
+        /// A condition in SQL on a subscriber's results, such as `score >= 500 AND NOT flagged`.
         #[serde(rename = "where")]
         condition: String,
     },

@@ -10,6 +10,7 @@ mod marks;
 mod problem;
 mod query;
 mod reads;
+mod rules;
 mod shadows;
 mod sources;
 mod status;
@@ -34,6 +35,9 @@ pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{
     Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Stamp, Stamped, Subscriber,
     Wanted,
+};
+pub use rules::{
+    CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Standing, Standings,
 };
 pub use shadows::{
     BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Detection, OUTCOMES_MAX, Serving, Shadow,
@@ -71,6 +75,9 @@ pub const STREAM_TIME_HEADER: &str = "tidewater-stream-time";
 
 /// The header in which a feed of alerts names the program that it watches.
 pub const PROGRAM_HEADER: &str = "tidewater-program";
+
+/// The header in which the feed of a threshold names its column.
+pub const COLUMN_HEADER: &str = "tidewater-column";
 
 /// The header of an export of scores whose model gives every hub 0 without scoring it.
 pub const UNSCORED_HEADER: &str = "tidewater-unscored";

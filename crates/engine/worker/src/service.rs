@@ -11,6 +11,7 @@ use tidewater_compute::publish::Scanner;
 use tidewater_host::{Semaphore, SemaphorePermit, Service, StoreError};
 use tidewater_model::Superstep;
 use tidewater_protocol::messages::{Pulse, ToWorker};
+use tidewater_protocol::results::Trigger;
 use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::sources::Sources;
@@ -116,11 +117,16 @@ impl WorkerService {
                 }
             }
             ToWorker::Crossings { proof, trigger, after, searched, reply } => {
-                let history = versions.at_least(proof).map(|published| published.table.history().clone());
+                let published = versions.at_least(proof);
+                let history = published.as_ref().map(|published| published.table.history().clone());
+                // A table that is held cannot be used again for a later superstep, so it is held only if it is needed.
+                let held = published.filter(|_| matches!(&trigger, Trigger::Rule(rule) if !rule.others.is_empty()));
+                let rows = move |id| Some(held.as_ref()?.table.get(id)?.rows);
                 let (clock, deadline) = (Arc::clone(&host.runtime), host.runtime.now() + SEARCH_TIME);
                 let is_late = move || clock.now() >= deadline;
-                let search =
-                    async move { history?.crossings(&trigger, (after, searched), proof.superstep, is_late).await };
+                let search = async move {
+                    history?.crossings(&trigger, (after, searched), proof.superstep, is_late, rows).await
+                };
                 let (search, turns, spent) = self.alert_searches.run(&host.runtime, search.boxed()).await;
                 let is_long = turns > 1 || search.as_ref().is_some_and(|search| search.stopped_at.is_some());
                 reply.with(search.map(|search| (search, if is_long { spent } else { Duration::ZERO })))

@@ -195,6 +195,8 @@ pub const LOOKUP_BODY: BodyLimits =
     BodyLimits { bytes_max: 512 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };
 /// Well over the longest query, so that the sender of a longer one has finished, and hears why it is refused.
 pub const QUERY_BODY: BodyLimits = BodyLimits { bytes_max: 32 * SQL_BYTES_MAX, ..LOOKUP_BODY };
+/// A stored rule's two conditions together. Every snapshot of the control log has them.
+pub const RULE_BYTES_MAX: usize = 4096;
 /// Everything else, which is a line of JSON.
 pub const SMALL_BODY: BodyLimits =
     BodyLimits { bytes_max: 4 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };

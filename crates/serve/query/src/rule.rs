@@ -1,8 +1,8 @@
-//! Rules: conditions on one program's columns, whose changes a feed of alerts tells.
+//! Rules: conditions on a subscriber's results, whose changes a feed of alerts tells.
 
-use tidewater_programs::Meaning;
+use tidewater_programs::{Meaning, ROW_COLUMNS_MAX, Row};
 use tidewater_protocol::results::{ResultColumn, Rule};
-use tidewater_scan::{Batch, Expr};
+use tidewater_scan::Expr;
 
 use crate::bind::{Binder, refuse_aggregates};
 use crate::doubts::{as_kept, has_bounds, may_hold_unseen, refuse_beyond_caps};
@@ -11,13 +11,34 @@ use crate::plan::{Planner, Set};
 use crate::syntax::{on_large_stack, parse_condition};
 use crate::tables::{Catalog, Table};
 
-/// Plans a rule. Its outcome must change only when a row of one program does, in a way that the homes remember.
+/// Plans a rule. Its outcome must change only when some program's row does, in a way that the homes remember.
 pub async fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
     let (text, catalog) = (text.to_owned(), catalog.clone());
     on_large_stack(move || plan(&text, &catalog)).await
 }
 
+/// Plans a condition that is only ever tried on given numbers, and so may hold for all that are not in the graph.
+pub async fn plan_condition(text: &str, catalog: &Catalog) -> Result<Rule> {
+    let (text, catalog) = (text.to_owned(), catalog.clone());
+    on_large_stack(move || bind(&text, &catalog)).await
+}
+
 pub(crate) fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
+    let rule = bind(text, catalog)?;
+    if rule.outcome(&catalog.vacant_rows()) != 0 {
+        return unwatchable("this rule holds for every number that is not in the graph, whose columns are 0 or empty");
+    }
+    Ok(rule)
+}
+
+impl Catalog {
+    /// By program, the rows of a number that is not in the graph.
+    pub fn vacant_rows(&self) -> Vec<Row> {
+        self.programs.iter().map(|program| program.schema.vacant_row()).collect()
+    }
+}
+
+fn bind(text: &str, catalog: &Catalog) -> Result<Rule> {
     let planner = Planner::new(catalog, text);
     let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
     // As in a `WHERE`, a row for which the condition is null does not match.
@@ -33,33 +54,27 @@ pub(crate) fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
         Set::Selected(_) => unwatchable("a rule cannot have a subquery"),
     });
     let sets = sets.collect::<Result<Vec<_>>>()?;
-    let mut program = None;
-    read_from_one_program(&mut condition, catalog, &mut program)?;
-    let Some(program) = program else { return unwatchable("a rule must read some program's columns") };
-
-    let vacant_row = catalog.programs[program].schema.vacant_row();
-    if condition.evaluate(&Batch::new(1, vacant_row.map(|value| vec![value.into()]).into()), &sets)[0] != 0 {
-        return unwatchable("this rule holds for every number that is not in the graph, whose columns are 0 or empty");
-    }
-    Ok(Rule { program, condition, sets })
+    let mut programs = Vec::new();
+    number_columns(&mut condition, catalog, &mut programs)?;
+    let Some((&program, others)) = programs.split_first() else {
+        return unwatchable("a rule must read some program's columns");
+    };
+    Ok(Rule { program, others: others.to_vec(), condition, sets })
 }
 
-/// Numbers an expression's columns by their positions in their program's row, and notes which program that is.
-fn read_from_one_program(expr: &mut Expr, catalog: &Catalog, chosen: &mut Option<usize>) -> Result<()> {
+/// Numbers an expression's columns as a [`Rule`] does, and lists the programs in the order in which it names them.
+fn number_columns(expr: &mut Expr, catalog: &Catalog, programs: &mut Vec<usize>) -> Result<()> {
     let Expr::Column(number) = expr else {
-        return expr.operands_mut().iter_mut().try_for_each(|operand| read_from_one_program(operand, catalog, chosen));
+        return expr.operands_mut().iter_mut().try_for_each(|operand| number_columns(operand, catalog, programs));
     };
     let schema = |program: usize| &catalog.programs[program].schema;
     match ResultColumn::numbered(*number) {
         ResultColumn::Published { program, column } if schema(program).columns[column].meaning != Meaning::Id => {
-            *number = column;
-            match *chosen.get_or_insert(program) {
-                first if first == program => Ok(()),
-                first => {
-                    let [first, second] = [first, program].map(|program| &schema(program).name);
-                    unwatchable(format!("a rule reads one program's columns, and this reads {first} and {second}"))
-                }
+            if !programs.contains(&program) {
+                programs.push(program);
             }
+            *number = programs.iter().take_while(|&&it| it != program).count() * ROW_COLUMNS_MAX + column;
+            Ok(())
         }
         _ => unwatchable("a rule cannot read a column of ids"),
     }
@@ -78,12 +93,14 @@ mod tests {
     }
 
     #[test]
-    fn a_rule_is_refused_unless_the_changes_of_one_programs_rows_tell_all_about_it() {
+    fn a_rule_is_refused_unless_the_changes_of_rows_tell_all_about_it() {
         let catalog = Catalog { stream_time: None, ..crate::tests::catalog() };
         let rule = plan_rule("depth < 3 AND second_score IN (1, 2)", &catalog).unwrap();
         assert_eq!((rule.program, Expr::columns_of([&rule.condition])), (1, vec![0, 1]));
+        let joined = plan_rule("depth < 3 AND score > 1", &catalog).unwrap();
+        assert_eq!((Vec::from_iter(joined.programs()), joined.columns().len()), (vec![1, 0], 2));
+        assert!(joined.columns()[1] >= ROW_COLUMNS_MAX);
         for (text, fault) in [
-            ("score > 1 AND depth < 3", "first and second"),
             ("community = 7", "ids"),
             ("flagged AND id = 7", "ids"),
             ("score IN (SELECT weight FROM edges)", "subquery"),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use tidewater_host::{Host, Log, LogError, RETRY_PAUSE, Task, Watched};
 use tidewater_model::Position;
 use tidewater_protocol::control::{
-    ControlRecord, ControlState, FinishedBackup, Orders, Promotion, Restoration, SkipError, SwitchError, TimeNote,
-    Trial, TrialError, TrustError, WindowEnd,
+    ControlRecord, ControlState, FinishedBackup, Orders, Promotion, Restoration, SkipError, StoredRule, StoredRules,
+    SwitchError, TimeNote, Trial, TrialError, TrustError, WindowEnd,
 };
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
@@ -262,6 +262,25 @@ impl Control {
                 let Some(end) = state.window_end() else { return Ok(None) };
                 change(end).map(|changed| (changed != end).then(|| state.moving_window_end(changed)))
             };
+            match self.read(due) {
+                Ok(Some(record)) => self.propose_order(&record).await?,
+                outcome => return Ok(outcome.map(drop)),
+            }
+        }
+    }
+
+    /// Stores a rule or drops it, unless that is done already or `judge` refuses. It judges the very rules that it changes.
+    pub async fn set_rule<E>(
+        &self,
+        name: &str,
+        rule: Option<StoredRule>,
+        judge: impl Fn(&StoredRules) -> Result<(), E>,
+    ) -> Result<Result<(), E>, ControlError> {
+        let due = |state: &ControlState| match state.rules().get(name) == rule.as_ref() {
+            true => Ok(None),
+            false => judge(state.rules()).map(|()| Some(state.setting_rule(name, rule.clone()))),
+        };
+        loop {
             match self.read(due) {
                 Ok(Some(record)) => self.propose_order(&record).await?,
                 outcome => return Ok(outcome.map(drop)),

@@ -1,17 +1,17 @@
 //! `tidewater feed`: between a cluster and the user's own Kafka topics.
 
+mod alerts;
 mod dry_run;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tidewater_client::{Interest, Subscription};
 use tidewater_command::call_fields::CallFields;
 use tidewater_command::connection::Connection;
 use tidewater_command::fatal::fatal;
 use tidewater_command::fields::Fields;
-use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
+use tidewater_feed::{CallFeed, Figures, Kafka, Mapping, Recovered};
 use tidewater_model::Imported;
 use tidewater_storage::KafkaSpec;
 
@@ -22,8 +22,8 @@ use crate::supervisor::stop_requested;
 pub enum Arguments {
     /// Apply the call records in a topic, each exactly once
     Calls(Box<Calls>),
-    /// Send a record to a topic whenever a score crosses a threshold, or a number begins or ceases to match a rule
-    Alerts(Box<Alerts>),
+    /// Tell a topic or a webhook as the alerts of a rule or a threshold open and close
+    Alerts(Box<alerts::Arguments>),
 }
 
 #[derive(Debug, clap::Args)]
@@ -70,27 +70,6 @@ pub struct Calls {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Alerts {
-    /// Tell of values that reach this, and of those that fall below it again
-    #[arg(long, value_name = "VALUE", value_parser = clap::value_parser!(u64).range(1..), required_unless_present = "condition")]
-    threshold: Option<u64>,
-    /// A rule in place of a threshold: a condition in SQL on one program's columns, such as "hour_unanswered >= 200"
-    #[arg(long = "where", value_name = "CONDITION", requires = "name", conflicts_with_all = ["threshold", "program", "column"])]
-    condition: Option<String>,
-    /// The rule's name, which every record has. The default group ends in it, so rules may share a topic
-    #[arg(long, requires = "condition", conflicts_with = "threshold")]
-    name: Option<String>,
-    /// Whose results to watch [default: the cluster's first program that gives scores]
-    #[arg(long, value_name = "NAME")]
-    program: Option<String>,
-    /// Which of its columns [default: its score]
-    #[arg(long, value_name = "NAME")]
-    column: Option<String>,
-    #[command(flatten)]
-    ends: Ends,
-}
-
-#[derive(Debug, clap::Args)]
 struct Ends {
     /// kafka://HOST:PORT[,HOST:PORT...][?properties=FILE], where the file has any settings for TLS and SASL
     #[arg(long, env = "TIDEWATER_KAFKA", value_name = "URL")]
@@ -128,7 +107,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let figures = Arc::new(Figures::default());
     let (address, describe): (_, fn(&Figures, &mut _)) = match &arguments {
         Arguments::Calls(calls) => (calls.ends.metrics, Figures::describe_calls),
-        Arguments::Alerts(alerts) => (alerts.ends.metrics, Figures::describe_alerts),
+        Arguments::Alerts(alerts) => (alerts.metrics, Figures::describe_alerts),
     };
     // A feed blocks its own task while it asks Kafka something, and that is just when its health is of interest.
     let watched = Arc::clone(&figures);
@@ -144,7 +123,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let feed = async {
         match arguments {
             Arguments::Calls(calls) => follow_calls(*calls, &figures).await,
-            Arguments::Alerts(alerts) => send_alerts(*alerts, &figures).await,
+            Arguments::Alerts(alerts) => alerts::run(*alerts, &figures).await,
         }
     };
     tokio::select! {
@@ -243,18 +222,4 @@ async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> 
     ensure!(unreadable == 0, "{unreadable} letters are not calls by this mapping. Another may still read them");
     ensure!(foreign == 0, "{foreign} records are not dead letters of a topic that this cluster is fed from");
     Ok(())
-}
-
-async fn send_alerts(alerts: Alerts, figures: &Figures) -> Result<()> {
-    let Alerts { threshold, condition, name, program, column, ends } = alerts;
-    let interest = match threshold {
-        Some(threshold) => Subscription { program, column, threshold }.into(),
-        None => Interest::Rule { condition: condition.unwrap_or_default() },
-    };
-    let group = match &name {
-        Some(name) if ends.group.is_none() => format!("{}-{name}", ends.group()),
-        _ => ends.group(),
-    };
-    let feed = AlertFeed { kafka: ends.kafka(), group, topic: ends.topic, interest, rule_name: name };
-    match feed.run(&ends.connection.client()?, figures).await? {}
 }

@@ -24,6 +24,7 @@ mod rebuild;
 mod restore;
 mod retire;
 mod rings;
+mod rule;
 mod run;
 mod shadow;
 mod simulate;
@@ -74,6 +75,9 @@ pub enum Command {
     Mark(mark::Arguments),
     /// Ask a question in SQL, which one superstep answers
     Query(query::Arguments),
+    /// Store, try, list or drop the rules that raise alerts
+    #[command(subcommand)]
+    Rule(rule::Arguments),
     /// Save the present scores of suspects, so that `history` can tell them later
     Snapshot(past::snapshot::Arguments),
     /// Show a number's results in past snapshots
@@ -192,6 +196,7 @@ impl Command {
             Self::Trust(arguments) => block_on(trust::run(arguments)),
             Self::Advance(arguments) => block_on(advance::run(arguments)),
             Self::ConfirmTime { .. } => advance::confirm_time(),
+            Self::Rule(arguments) => block_on(rule::run(arguments)),
             Self::Program(arguments) => block_on(program::run(arguments)),
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),

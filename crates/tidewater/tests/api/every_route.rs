@@ -104,6 +104,13 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/query" => ["1+".repeat(8_000), "src=1 OR ".repeat(1_800), "src,".repeat(63)]
             .map(|start| json(json!({ "sql": format!("SELECT {start}true FROM edges") })))
             .into(),
+        "POST /v1/rules/create" => ["flagged OR ".repeat(370), "flagged OR ".repeat(40_000)]
+            .map(|start| json(json!({ "name": own, "when": start + "flagged" })))
+            .into(),
+        "POST /v1/rules/drop" => vec![json(json!({ "name": own })), json(json!({ "name": long }))],
+        "POST /v1/rules/check" => {
+            [4_096, 20_000].map(|count| json(json!({ "rule": { "when": "flagged" }, "ids": vec![1; count] }))).into()
+        }
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {
             let index = Some(FileIndex { earliest: 0, latest: u32::MAX, line: MAX });
@@ -167,6 +174,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/subscribers/{id}"
         | "GET /v1/subscribers/{id}/evidence"
         | "GET /v1/subscribers/{id}/mark"
+        | "GET /v1/rules"
         | "GET /v1/cases"
         | "GET /v1/cases/{case}"
         | "GET /v1/cases/{case}/members"

@@ -464,6 +464,10 @@ async fn no_alert_is_missed(kafka: &Kafka) {
         let record = String::from_utf8(reader().await.payload().unwrap().into()).unwrap();
         if seen.insert(record.clone()) {
             let record: Value = record.parse().unwrap();
+            // A restore takes the other numbers' flags away, which closes their alerts at any moment after it.
+            if record["alert_state"] == "closed" && record["id"] != u64::MAX {
+                continue;
+            }
             return json!([record["type"], record["id"], record["previous_score"], record["score"]]);
         }
     };
@@ -488,8 +492,8 @@ async fn no_alert_is_missed(kafka: &Kafka) {
         for number in 0..20 {
             apply(&cluster, &format!("idle-{number}"), &[Change::Unflag(9)]).await;
         }
-        apply(&cluster, "last", &[Change::Flag(9)]).await;
-        while next().await[1] != 9 {}
+        apply(&cluster, "last", &[Change::Flag(10 + id)]).await;
+        while next().await[1] != 10 + id {}
         if is_restarted {
             second.crash();
             restore_under(&[], &mut cluster, "backup");

@@ -9,6 +9,7 @@
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
 //! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
 //! | `backup-RUN/window-end.json` | With a window, where that ended, unless the backup stops short of the log's end |
+//! | `backup-RUN/rules.json` | The stored rules, if there are any |
 //! | `backup-RUN/past/` | The gateway's cases and snapshots |
 //! | `backup-RUN/lost-writes.json` | The positions at which the log has lost acknowledged writes, if it has |
 //! | `backup-RUN/inheritance` | In a rebuild's backup, what the new control log takes over |
@@ -47,6 +48,8 @@ const MANIFESTS: &str = "manifests";
 const UNNUMBERED_MANIFEST: &str = "manifest";
 /// The object with the `[engine]` settings.
 pub const SETTINGS: &str = "settings.toml";
+/// The object with the stored rules.
+pub const RULES: &str = "rules.json";
 /// The object that says where the window ended.
 pub const WINDOW_END: &str = "window-end.json";
 /// The object with the model, if the cluster had one.

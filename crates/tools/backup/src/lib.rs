@@ -29,7 +29,7 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_past::SavedFile;
 use tidewater_protocol::control::{
-    BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, Vouched,
+    BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules, Vouched,
 };
 use tidewater_settings::{self as settings, Written};
 use tidewater_storage::StoreSpec;
@@ -96,6 +96,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         held: &held,
         vouched: *vouched,
         choices: answer.choices,
+        rules: &answer.rules,
         lost_writes: &answer.lost_writes,
         past: past.as_ref(),
         backups_begun: &answer.backups_begun,
@@ -146,6 +147,8 @@ pub struct Plan<'a> {
     pub vouched: Vouched,
     /// Which settings the operator chose.
     pub choices: Choices,
+    /// The rules for alerts.
+    pub rules: &'a StoredRules,
     /// The positions at which the log has lost acknowledged writes.
     pub lost_writes: &'a BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
@@ -243,6 +246,9 @@ impl<O: Origin> Draft<'_, O> {
         // An earlier graph is wanted in order to undo something, which may be the very move of the window's end.
         if let Some(end) = plan.choices.window_end.filter(|_| cutoff >= held.log_end) {
             self.put(archive::WINDOW_END, serde_json::to_vec(&end)?.into()).await?;
+        }
+        if !plan.rules.is_empty() {
+            self.put(archive::RULES, serde_json::to_vec(plan.rules)?.into()).await?;
         }
         if let Some(note) = time_note {
             self.put(TIME, note.encode()).await?;

@@ -8,13 +8,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use std::convert::Infallible;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_past::better_copy;
 use tidewater_protocol::control::{
-    BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
+    BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, StoredRules,
+    TimeNote,
 };
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
@@ -121,6 +123,11 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
     }
     if let Some(end) = backup.get_if_listed(crate::archive::WINDOW_END).await? {
         control.begin_window_at(serde_json::from_slice(&end)?).await?;
+    }
+    if let Some(rules) = backup.get_if_listed(crate::archive::RULES).await? {
+        for (name, rule) in serde_json::from_slice::<StoredRules>(&rules)? {
+            let Ok(()) = control.set_rule(&name, Some(rule), |_| Ok::<_, Infallible>(())).await?;
+        }
     }
     if let Some(lost) = backup.get_if_listed(LOST_WRITES).await? {
         let positions = serde_json::from_slice(&lost)?;

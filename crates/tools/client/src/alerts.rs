@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Alert, AlertEvent, AlertPlace, Interest, PROGRAM_HEADER, Wanted};
+use tidewater_api::{Alert, AlertEvent, AlertPlace, COLUMN_HEADER, Interest, PROGRAM_HEADER, Wanted};
 
 use crate::Error;
 use crate::session::{Session, answer_limit};
@@ -41,6 +41,7 @@ pub struct Alerts<A = Alert> {
     session: Session,
     interest: Interest,
     program: Option<String>,
+    column: Option<String>,
     place: AlertPlace,
     events: Option<Events>,
     alert: PhantomData<fn() -> A>,
@@ -48,7 +49,7 @@ pub struct Alerts<A = Alert> {
 
 impl<A: DeserializeOwned> Alerts<A> {
     pub(crate) fn new(session: Session, interest: Interest, place: AlertPlace) -> Self {
-        Self { session, interest, program: None, place, events: None, alert: PhantomData }
+        Self { session, interest, program: None, column: None, place, events: None, alert: PhantomData }
     }
 
     /// Where the last event left it. [`Client::resume_alerts`](crate::Client::resume_alerts) goes on from there.
@@ -61,6 +62,11 @@ impl<A: DeserializeOwned> Alerts<A> {
         self.program.as_deref()
     }
 
+    /// The same for the column of a threshold.
+    pub fn column(&self) -> Option<&str> {
+        self.column.as_deref()
+    }
+
     /// Waits for the next event. After an error it can be called again, and goes on where it left off.
     pub async fn next(&mut self) -> Result<AlertEvent<A>, Error> {
         loop {
@@ -68,8 +74,8 @@ impl<A: DeserializeOwned> Alerts<A> {
                 Some(events) => events,
                 None => match self.connect().await {
                     Ok(response) => {
-                        let program = response.headers().get(PROGRAM_HEADER).and_then(|name| name.to_str().ok());
-                        self.program = program.map(String::from);
+                        let header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
+                        [self.program, self.column] = [PROGRAM_HEADER, COLUMN_HEADER].map(header);
                         self.events.insert(events(response.bytes_stream(), SILENCE_LIMIT))
                     }
                     // The place still names the old cluster, so the new one opens with a gap.

@@ -5,6 +5,7 @@
 
 mod endpoints;
 mod queries;
+mod rules;
 pub(crate) mod writes;
 
 use std::ops::RangeInclusive;

@@ -24,6 +24,7 @@ pub struct Figures {
     pub(crate) imported_calls: Counter,
     pub(crate) alerts: Counter,
     pub(crate) alert_gaps: Counter,
+    pub(crate) open_alerts: Gauge,
     /// The partitions that a feed of calls has now.
     pub(crate) partitions: Mutex<BTreeMap<i32, PartitionFigures>>,
     last_round: Mutex<Option<Instant>>,
@@ -89,7 +90,8 @@ impl Figures {
 
     /// Adds the figures of a feed of alerts.
     pub fn describe_alerts(&self, registry: &mut Registry) {
-        registry.register("feed_alerts", "Alerts sent to the topic", self.alerts.clone());
+        registry.register("feed_alerts", "Records of alerts that it has sent", self.alerts.clone());
+        registry.register("feed_open_alerts", "Alerts that are open", self.open_alerts.clone());
         registry.register("feed_alert_gaps", "Gaps that it has told", self.alert_gaps.clone());
     }
 }

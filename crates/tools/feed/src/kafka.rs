@@ -130,11 +130,17 @@ impl Kafka {
 
     /// Makes a topic, unless it exists. Returns whether it did not.
     pub(crate) async fn provide(&self, topic: &str) -> Result<bool, Error> {
+        self.provide_with(topic, &[]).await
+    }
+
+    /// The same, with settings of its own.
+    pub(crate) async fn provide_with(&self, topic: &str, settings: &[(&str, &str)]) -> Result<bool, Error> {
         if self.partitions(topic).await?.is_some() {
             return Ok(false);
         }
         let admin = self.admin()?;
         let create = async |new: NewTopic<'_>| {
+            let new = NewTopic { config: [&new.config[..], settings].concat(), ..new };
             let outcome = admin.create_topics([&new], &AdminOptions::new()).await?.pop();
             let refusal = outcome.and_then(Result::err).map(|(_, code)| code);
             Ok::<_, Error>(refusal.filter(|&code| code != RDKafkaErrorCode::TopicAlreadyExists))

@@ -1,4 +1,4 @@
-//! Feeds between a cluster and its users' own Kafka topics: call records in, and alerts out.
+//! Feeds between a cluster and its users' own Kafka topics: call records in, and alerts out, to a topic or a webhook.
 //!
 //! A feed is an ordinary client of the gateways. Its place is kept outside it, and moves only once the other side has
 //! acknowledged everything before it, so a feed may be killed at any moment.
@@ -18,7 +18,6 @@ mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
-mod matches;
 mod prefetch;
 mod probe;
 mod progress;
@@ -33,7 +32,7 @@ mod walker;
 
 use std::time::{Duration, Instant};
 
-pub use alerts::AlertFeed;
+pub use alerts::{AlertFeed, Destination, Watched};
 pub use calls::CallFeed;
 pub use dates::advice;
 pub use figures::Figures;

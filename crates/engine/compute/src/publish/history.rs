@@ -9,6 +9,7 @@
 //! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
 
 mod changes;
+mod joined;
 mod rises;
 mod terms;
 
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use tidewater_model::{Rank, Superstep, VertexId};
-use tidewater_programs::{Meaning, Schema};
+use tidewater_programs::{Meaning, Row, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{
     CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger,
@@ -26,6 +27,7 @@ use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
 use self::changes::ProgramHistory;
+use self::joined::Joined;
 use self::rises::Rises;
 use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
 
@@ -43,6 +45,8 @@ pub struct History {
     meetings: [Superstep; HISTORY_MEETINGS],
     /// The first superstep that was closed.
     first: Option<Superstep>,
+    /// The last superstep of the term before. Changes up to there may be of vertices whose rows are now elsewhere.
+    term_began: Superstep,
     /// By program.
     rises: Vec<Option<Rises>>,
 }
@@ -58,6 +62,7 @@ impl History {
             last: 0,
             meetings: [0; HISTORY_MEETINGS],
             first: None,
+            term_began: 0,
             rises: layout.schemas.iter().map(Rises::new).collect(),
         }
     }
@@ -126,35 +131,36 @@ impl History {
     ///
     /// It waits for nothing. Each poll does one short turn of the work, so that searches can take turns on one thread.
     /// It stops after a turn if it `is_late`, and can be resumed with the changes that it has `searched` by then.
+    /// Only a rule on several programs asks for the `present_rows` of vertices, in the table that has this history.
     pub async fn crossings(
         &self,
         trigger: &Trigger,
         (after, searched): (Superstep, Option<usize>),
         through: Superstep,
         is_late: impl Fn() -> bool,
+        present_rows: impl Fn(VertexId) -> Option<Vec<Row>>,
     ) -> Option<CrossingSearch> {
         let through = if searched.is_some() { through.min(after.saturating_add(1)) } else { through };
-        let (program, watched, sets, level) = match trigger {
+        let (programs, watched, sets, level) = match trigger {
             &Trigger::Threshold(Threshold { program, column, value }) => {
-                (program, &Expr::Column(column), &[][..], Some(Value::from(value)))
+                (vec![program], &Expr::Column(column), &[][..], Some(Value::from(value)))
             }
-            Trigger::Rule(rule) => (rule.program, &rule.condition, &rule.sets[..], None),
+            Trigger::Rule(rule) => (rule.programs().collect(), &rule.condition, &rule.sets[..], None),
         };
-        let schema = self.layout.schemas.get(program)?;
         let columns = Expr::columns_of([watched]);
-        for &column in &columns {
-            schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
-        }
-        let row_starts = [size_of::<VertexId>(), size_of::<VertexId>() + schema.row_bytes()];
-        let (after, through) = self.without_leaps(after.max(self.programs[program].complete_after()?), through);
+        let joined = Joined::new(self, &programs, &columns)?;
+        let row_starts = [size_of::<VertexId>(), size_of::<VertexId>() + joined.row_bytes()];
+        let item_bytes = row_starts[1] + joined.row_bytes();
+        let (after, through) = self.without_leaps(after.max(joined.complete_after()?), through);
+        let supersteps = joined.between(after, through, present_rows).await;
         let mut found = Crossings { after, through, crossings: Vec::new() };
         let (mut work, mut work_before_turn, terms) = (0, 0, watched.terms());
         let rows = (TURN_WORK_MAX / terms).clamp(Batch::ROWS / 16, Batch::ROWS);
         let mut previous = None;
-        for changes in self.programs[program].between(after, through) {
+        for changes in supersteps {
             let mut searched = searched.unwrap_or(0);
-            let rest = changes.items.get(searched.checked_mul(item_bytes(schema))?..)?;
-            for items in rest.chunks(rows * item_bytes(schema)) {
+            let rest = changes.items.get(searched.checked_mul(item_bytes)?..)?;
+            for items in rest.chunks(rows * item_bytes) {
                 if work - work_before_turn >= TURN_WORK_MAX {
                     if is_late() {
                         found.through = changes.stamp.superstep;
@@ -163,11 +169,11 @@ impl History {
                     work_before_turn = work;
                     futures::pending!();
                 }
-                let items = items.chunks(item_bytes(schema));
+                let items = items.chunks(item_bytes);
                 searched += items.len();
                 let batches = row_starts.map(|start| {
                     Batch::of_columns(items.len(), &columns, |column| {
-                        let read = schema.column_reader(column);
+                        let read = joined.column_reader(column);
                         items.clone().map(|item| read(&item[start..]).into()).collect()
                     })
                 });
@@ -180,8 +186,8 @@ impl History {
                             stream_time: changes.stream_time,
                             id: id_of(item),
                             before: if level.is_some() { old as u64 } else { u64::from(new != 1) },
-                            after: schema.unpack(&item[row_starts[1]..]),
-                            has_converged: changes.stamp.has_converged(program),
+                            after: self.layout.schemas[programs[0]].unpack(&item[row_starts[1]..]),
+                            has_converged: programs.iter().all(|&it| changes.stamp.has_converged(it)),
                         });
                     }
                 }
@@ -276,7 +282,7 @@ mod tests {
 
     /// What a search finds, and in how many turns.
     fn search(history: &History, trigger: &Trigger, after: Superstep) -> (Crossings, usize) {
-        let mut search = std::pin::pin!(history.crossings(trigger, (after, None), 5, || false));
+        let mut search = std::pin::pin!(history.crossings(trigger, (after, None), 5, || false, |_| None));
         (1..).find_map(|turns| Some((search.as_mut().now_or_never()?.unwrap().found, turns))).unwrap()
     }
 
@@ -285,7 +291,15 @@ mod tests {
         let history = history(&[0, 0, 0, 10_000], Limits::default());
         let term = Expr::Binary(Operator::Equal, Box::new([Expr::Column(0), Expr::Constant(5)]));
         let rule = |terms| {
-            Trigger::Rule(Rule { program: 0, condition: Expr::Any(vec![term.clone(); terms]), sets: Vec::new() }.into())
+            Trigger::Rule(
+                Rule {
+                    program: 0,
+                    others: Vec::new(),
+                    condition: Expr::Any(vec![term.clone(); terms]),
+                    sets: Vec::new(),
+                }
+                .into(),
+            )
         };
         let [(short, few), (long, many)] = [1, 1000].map(|terms| search(&history, &rule(terms), 4));
         assert_eq!([outline(&short), outline(&long)], [(4, 5, 10_001); 2]);
@@ -301,8 +315,10 @@ mod tests {
     #[test]
     fn a_search_that_is_always_late_goes_on_where_it_stopped_or_tells_a_gap() {
         let term = Expr::Binary(Operator::Equal, Box::new([Expr::Column(0), Expr::Constant(5)]));
-        let rule = Trigger::Rule(Rule { program: 0, condition: Expr::Any(vec![term; 1000]), sets: Vec::new() }.into());
-        let one_turn = |history: &History, from| history.crossings(&rule, from, 5, || true).now_or_never()?;
+        let rule = Trigger::Rule(
+            Rule { program: 0, others: Vec::new(), condition: Expr::Any(vec![term; 1000]), sets: Vec::new() }.into(),
+        );
+        let one_turn = |history: &History, from| history.crossings(&rule, from, 5, || true, |_| None).now_or_never()?;
         let forgetful = history(&[0, 3, 1000, 1], Limits { history_bytes_max: 1000, ..Limits::default() });
         let history = history(&[0, 3, 1000, 1], Limits::default());
         let mut resumed = one_turn(&history, (2, None)).unwrap();
@@ -351,7 +367,7 @@ mod tests {
         }
         assert_eq!(outline(&ask(&history, 0)), (1, 5, 4));
         let condition = Expr::binary(Operator::Greater, Expr::Column(0), Expr::Column(1));
-        let rule = Trigger::Rule(Arc::new(Rule { program: 1, condition, sets: Vec::new() }));
+        let rule = Trigger::Rule(Arc::new(Rule { program: 1, others: Vec::new(), condition, sets: Vec::new() }));
         assert_eq!(outline(&search(&history, &rule, 0).0), (3, 5, 12));
     }
 

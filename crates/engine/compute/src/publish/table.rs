@@ -96,7 +96,7 @@ impl Table {
         &self.index
     }
 
-    pub(crate) fn get(&self, id: VertexId) -> Option<VertexResult> {
+    pub fn get(&self, id: VertexId) -> Option<VertexResult> {
         self.index.find(id).map(|slot| self.result(slot))
     }
 

@@ -1,12 +1,13 @@
-//! What a feed of alerts watches: a threshold in one column of one program, or a rule on its columns.
+//! What a feed of alerts watches: a threshold in one column of one program, or a rule.
 
 use std::sync::Arc;
 
 use tidewater_api::Subscription;
 use tidewater_cluster::control::Control;
 use tidewater_frontend::{ReadError, ensure_on};
-use tidewater_inquiry::{Alert, InquiryError, Scorers};
-use tidewater_programs::{Meaning, Schema};
+use tidewater_inquiry::{Alert, InquiryError, Profile, Scorers};
+use tidewater_model::VertexId;
+use tidewater_programs::{Meaning, Row, Schema};
 use tidewater_protocol::results::{Crossing, Layout, Rule, Threshold, Trigger};
 use tidewater_query::{Catalog, plan_rule};
 
@@ -24,7 +25,7 @@ pub struct Watch {
 enum Subject {
     /// With the program that the client named, if any, and what chooses one otherwise.
     Threshold { column: usize, value: u64, named: Option<String>, scorers: Scorers },
-    /// With the programs up to its own, on which the meaning of its names depends.
+    /// With the programs up to the last that it reads, on which the meaning of its names depends.
     Rule { rule: Arc<Rule>, programs: Vec<Schema> },
 }
 
@@ -71,25 +72,37 @@ impl Watch {
         control: &Control,
     ) -> Result<Self, Refusal> {
         let rule = plan_rule(condition, &Catalog::for_rules(control, layout)).await?;
-        let mut schema = layout.schemas[rule.program].clone();
-        if let Some(named) = named.filter(|&named| named != schema.name) {
-            return Err(Refusal::malformed(format!(
-                "this rule reads {}; write its columns as {named}_COLUMN",
-                schema.name
-            )));
+        let read = &layout.schemas[rule.program].name;
+        if let Some(named) = named.filter(|&named| named != read) {
+            return Err(Refusal::malformed(format!("this rule reads {read}; write its columns as {named}_COLUMN")));
         }
+        Ok(Self::of_planned(rule, layout, control))
+    }
+
+    /// The same for a rule that has been planned for this layout.
+    pub fn of_planned(rule: Rule, layout: &Layout, control: &Control) -> Self {
+        let mut schema = layout.schemas[rule.program].clone();
         // A rule's alerts show the integers that the rule reads, as a query does.
         let fractions = schema.columns.iter_mut().filter(|column| matches!(column.meaning, Meaning::Fraction { .. }));
         fractions.for_each(|column| column.meaning = Meaning::Number);
         for column in schema.columns.iter_mut().filter(|column| column.name == "matches") {
             column.name = format!("{}_matches", schema.name);
         }
-        let subject = Subject::Rule { programs: layout.schemas[..=rule.program].to_vec(), rule: Arc::new(rule) };
-        Ok(Self { schema: Arc::new(schema), subject, control: control.clone() })
+        // A history has no changes of ids, so it cannot tell what they were when another program's row changed.
+        schema.columns.retain(|column| rule.others.is_empty() || column.meaning != Meaning::Id);
+        let programs = layout.schemas[..=rule.programs().fold(0, usize::max)].to_vec();
+        let subject = Subject::Rule { programs, rule: Arc::new(rule) };
+        Self { schema: Arc::new(schema), subject, control: control.clone() }
     }
 
     pub fn program(&self) -> &str {
         &self.schema.name
+    }
+
+    /// The column of a threshold.
+    pub fn column(&self) -> Option<&str> {
+        let Subject::Threshold { column, .. } = self.subject else { return None };
+        Some(&self.schema.columns[column].name)
     }
 
     /// The trigger in an epoch with this layout, provided that the subscription still means the same program and columns.
@@ -108,6 +121,7 @@ impl Watch {
             }
             Subject::Rule { rule, programs } => {
                 let is_same = programs.iter().enumerate().all(|(program, schema)| is_at(program, schema));
+                rule.others.iter().try_for_each(|&other| ensure_on(&self.control, layout, other))?;
                 (rule.program, is_same, Trigger::Rule(Arc::clone(rule)))
             }
         };
@@ -118,17 +132,33 @@ impl Watch {
     /// Whether the value has dropped to 0 only because the program no longer scores the subscriber. Marks are
     /// published all the same.
     pub fn is_unscored(&self, crossing: &Crossing) -> bool {
-        let is_number =
-            |column: usize| !matches!(self.schema.columns[column].meaning, Meaning::Boolean | Meaning::Unscored);
-        !self.schema.is_scored(&crossing.after)
-            && match &self.subject {
-                Subject::Threshold { column, .. } => is_number(*column),
-                Subject::Rule { rule, .. } => crossing.before == 1 && rule.columns().into_iter().any(is_number),
-            }
+        let (schema, columns) = match &self.subject {
+            Subject::Threshold { column, .. } => (&*self.schema, vec![*column]),
+            Subject::Rule { rule, programs } if crossing.before == 1 => (&programs[rule.program], rule.columns()),
+            Subject::Rule { .. } => return false,
+        };
+        let mut read = columns.into_iter().filter_map(|column| schema.columns.get(column));
+        !schema.is_scored(&crossing.after) && read.any(|it| !matches!(it.meaning, Meaning::Boolean | Meaning::Unscored))
     }
 
     pub fn alert(&self, crossing: &Crossing) -> Alert {
         let column = if let Subject::Threshold { column, .. } = self.subject { Some(column) } else { None };
-        Alert::new(&self.schema, column, crossing)
+        Alert::new(&self.schema, column, &Crossing { after: self.shown(crossing.after), ..*crossing })
+    }
+
+    /// A subscriber with this row of the program, as an alert would show it.
+    pub fn profile(&self, id: VertexId, row: Row, has_converged: bool) -> Profile {
+        Profile::new(&self.schema, id, self.shown(row), has_converged)
+    }
+
+    fn shown(&self, row: Row) -> Row {
+        match &self.subject {
+            Subject::Rule { rule, programs } if !rule.others.is_empty() => {
+                let cells = programs[rule.program].columns.iter().zip(row);
+                let mut kept = cells.filter(|(column, _)| column.meaning != Meaning::Id).map(|(_, value)| value);
+                std::array::from_fn(|_| kept.next().unwrap_or(0))
+            }
+            _ => row,
+        }
     }
 }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize, Serializer};
 use tidewater_api as api;
-use tidewater_api::{AlertPlace, Interest, PROGRAM_HEADER, Subscription, Wanted};
+use tidewater_api::{AlertPlace, COLUMN_HEADER, Interest, PROGRAM_HEADER, Subscription, Wanted};
 use tidewater_frontend::{Health, ReadError};
 use tidewater_inquiry::Scorers;
 use tidewater_model::{ClusterId, Superstep};
@@ -74,7 +74,7 @@ pub struct Watched {
     /// Tell of values that reach this, and of those that fall below it again. It is an integer as `raw` shows them.
     #[param(minimum = 1)]
     threshold: Option<u64>,
-    /// In place of a threshold, a condition in SQL on one program's columns. Each alert says whether it now `matches`.
+    /// In place of a threshold, a condition in SQL on a subscriber's results. Each alert says whether it now `matches`.
     #[serde(rename = "where")]
     condition: Option<String>,
 }
@@ -138,6 +138,7 @@ pub async fn alerts(
         }
     };
     let program = [(PROGRAM_HEADER, watch.program().to_owned())];
+    let column = watch.column().map(|column| [(COLUMN_HEADER, column.to_owned())]);
     let health = cluster.health();
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
@@ -161,7 +162,7 @@ pub async fn alerts(
     let opening = Bytes::from(feed.encode([first].into_iter().chain(feed.delay(&health))));
     let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
     let body = Body::from_stream(stream::iter([opening]).chain(rest).map(Ok::<_, Infallible>));
-    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], program, body).into_response())
+    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], program, column, body).into_response())
 }
 
 fn resumed_place(headers: &HeaderMap, after: Option<String>) -> Result<Option<AlertPlace>, Refusal> {

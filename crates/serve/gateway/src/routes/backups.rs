@@ -83,6 +83,7 @@ pub async fn hold(
         vouched: Vouched { declared, witnessed },
         backups_begun,
         choices,
+        rules: control.read(|state| state.rules().clone()),
         lost_writes,
         past,
     };

@@ -20,6 +20,7 @@ mod numbers;
 mod past;
 mod query;
 mod reads;
+mod rules;
 mod shadows;
 mod sources;
 mod status;
@@ -78,6 +79,8 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(past::case_members))
         .routes(routes!(exports::export))
         .routes(routes!(query::query))
+        .routes(routes!(rules::list))
+        .routes(routes!(rules::check))
         .route_layer(from_fn(background::route));
     let readers = OpenApiRouter::new()
         .routes(routes!(reads::subscriber))
@@ -92,6 +95,12 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(exports::pin))
         .routes(routes!(exports::release))
         .route_layer(needs(Role::Reader));
+    let rules = OpenApiRouter::new()
+        .routes(routes!(rules::create))
+        .routes(routes!(rules::remove))
+        .route_layer(from_fn_with_state(state.clone(), anchored::await_order))
+        .route_layer(needs(Role::Analyst))
+        .route_layer(map_request_with_state(state.clone(), arrivals::note));
     // A batch with calls in it needs a writer, which only its handler can tell.
     let analysts = OpenApiRouter::new()
         .routes(routes!(writes::updates))
@@ -138,7 +147,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
     let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));
 
     let all = OpenApiRouter::with_openapi(<Preamble as utoipa::OpenApi>::openapi());
-    let groups = [anyone, monitors, readers, analysts, writers, admins];
+    let groups = [anyone, monitors, readers, rules, analysts, writers, admins];
     let (router, document) = groups.into_iter().fold(all, OpenApiRouter::merge).split_for_parts();
     let document = Arc::new(completed(document));
     let known_parameters = from_fn_with_state(document.clone(), parameters::refuse_unknown);

@@ -80,6 +80,8 @@ pub enum Action<'a> {
     HandOver { source: &'a Source, token: &'a str },
     SwitchProgram { program: &'a str, on: bool },
     Advance { until: &'a str, forget_leaps: bool },
+    CreateRule { rule: &'a str, when: &'a str, until: Option<&'a str> },
+    DropRule { rule: &'a str },
     CapMigration { bytes_per_s: Option<u64> },
 }
 

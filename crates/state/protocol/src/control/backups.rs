@@ -179,7 +179,7 @@ impl ControlState {
             return;
         }
         if !has_begun {
-            (self.lost_writes, self.dates) = Default::default();
+            (self.lost_writes, self.dates, self.rules) = Default::default();
         }
         if restoration.is_complete {
             self.cluster = Some(restoration.cluster);

@@ -11,11 +11,12 @@ use super::backups::Held;
 use super::backups_begun::BackupsBegun;
 use super::disputes::DisputedCheckpoints;
 use super::replica::Declaration;
+use super::rules::StoredRules;
 use super::state::ControlState;
 use super::window_end::WindowEnd;
 use crate::anchor::LogRange;
 
-const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 2 };
+const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 3 };
 
 /// What a backup, and a request for an object, put before the key of a case or a snapshot.
 pub const PAST_PREFIX: &str = "past/";
@@ -66,6 +67,7 @@ pub struct HoldAnswer {
     pub vouched: Vouched,
     pub backups_begun: BackupsBegun,
     pub choices: Choices,
+    pub rules: StoredRules,
     /// The positions at which the log has lost acknowledged writes.
     pub lost_writes: BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed. `None` if the gateway has no place for them.

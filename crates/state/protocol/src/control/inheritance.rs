@@ -31,6 +31,7 @@ impl Inheritance {
             skipped: _,
             time_note: _,
             dates: _,
+            rules: _,
             lost_writes: _,
             // These follow from the backup's records.
             chunks: _,

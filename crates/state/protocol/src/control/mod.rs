@@ -27,6 +27,7 @@ mod past_programs;
 mod repairs;
 mod replica;
 mod retention;
+mod rules;
 #[cfg(test)]
 mod samples;
 #[cfg(test)]
@@ -41,6 +42,7 @@ mod time_note;
 pub(crate) mod version_14;
 mod version_15;
 mod version_16;
+mod version_17;
 mod window_end;
 mod witnesses;
 mod worker_status;
@@ -65,6 +67,7 @@ pub use self::past_programs::{PastError, PastPrograms};
 pub use self::repairs::Repairs;
 pub use self::replica::{Checkpoint, Declaration, Dismissal, Halt, ReplicaState};
 pub use self::retention::Retention;
+pub use self::rules::{RULES_MAX, StoredRule, StoredRules};
 pub use self::shadows::{Promotion, Served, Trial, TrialError};
 pub use self::skips::Skips;
 pub use self::starts::{SettingsConflict, Start, Supervision};

@@ -255,6 +255,11 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             end: super::WindowEnd { until: tidewater_model::Until::Date(25), has_calls: true },
         },
         ControlRecord::OldCalls { revision: 2, coordinator: "c:7402".into(), are_taken: true },
+        ControlRecord::Rule {
+            revision: 1,
+            name: "high".into(),
+            rule: Some(super::StoredRule { when: "score > 500".into(), until: Some("score < 100".into()) }),
+        },
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

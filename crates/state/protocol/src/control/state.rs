@@ -32,6 +32,7 @@ use super::past_programs::PastPrograms;
 use super::repairs::Repairs;
 use super::replica::{Checkpoint, Declaration, Halt, ReplicaState};
 use super::retention::Retention;
+use super::rules::{Rules, StoredRule};
 use super::shadows::{Served, Trial};
 use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
@@ -39,14 +40,14 @@ use super::time_note::TimeNote;
 use super::window_end::{Dates, WindowEnd};
 use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
-use crate::control::{compression, version_14, version_15, version_16};
+use crate::control::{compression, version_14, version_15, version_16, version_17};
 use crate::epoch::{Epoch, Member};
 use crate::record_id::RecordId;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
 use crate::term::Amendment;
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 17 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 18 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +173,8 @@ pub enum ControlRecord {
     WindowEnd { revision: u64, end: WindowEnd },
     /// A coordinator has started with another `take_old_calls` than at its last start. It shares those revisions.
     OldCalls { revision: u64, coordinator: Address, are_taken: bool },
+    /// Stores a rule for alerts, or drops it. The first record of a revision wins.
+    Rule { revision: u64, name: String, rule: Option<StoredRule> },
 }
 
 /// Why a position may not be skipped.
@@ -342,6 +345,8 @@ pub struct ControlState {
     pub(super) dates: Dates,
     /// The newest checkpoint from before the replicas last agreed, kept in case they differ at their next meeting.
     pub(super) agreed: Option<Checkpoint>,
+    /// The rules for alerts. Version 17 lacks the fields from here on.
+    pub(super) rules: Rules,
 }
 
 impl ControlRecord {
@@ -359,6 +364,9 @@ impl ControlRecord {
         }
         if RECORD.at_version(version_16::VERSION).labels(&record) {
             return version_16::decode(&record);
+        }
+        if RECORD.at_version(version_17::VERSION).labels(&record) {
+            return version_17::decode(&record);
         }
         RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &record)
     }
@@ -543,6 +551,7 @@ impl ControlState {
             ControlRecord::OldCalls { revision, coordinator, are_taken } => {
                 self.dates.note_start(revision, coordinator, are_taken)
             }
+            ControlRecord::Rule { revision, name, rule } => self.rules.set(revision, name, rule),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),

@@ -3,7 +3,7 @@
 //! Version 17 has only added kinds of record after the last, and fields at the end of a snapshot. The test of
 //! `samples/16.txt` fails if anything else changes.
 
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{FormatError, append};
 
 use super::state::{ControlRecord, ControlState, RECORD};
 
@@ -17,5 +17,5 @@ pub(super) fn decode(record: &[u8]) -> Result<ControlRecord, FormatError> {
 pub(super) fn decode_payload(mut payload: Vec<u8>) -> Result<ControlRecord, FormatError> {
     let ControlState { dates, agreed, .. } = ControlState::default();
     append(&mut payload, &(dates, agreed));
-    take(&mut &*payload).map_err(|_| FormatError::Malformed(RECORD.name))
+    super::version_17::decode_payload(payload)
 }

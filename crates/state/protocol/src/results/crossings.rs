@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Superstep, Time, VertexId};
 use tidewater_programs::Row;
-use tidewater_scan::{Expr, Value};
+use tidewater_scan::{Batch, Expr, Value};
 
 use super::answer::Stamp;
 
@@ -25,12 +25,15 @@ pub struct Threshold {
     pub value: u64,
 }
 
-/// A condition on one program's results. Each change of its outcome, which is 0, 1 or [`Rule::OPEN`], is a crossing.
+/// A condition on a vertex's results. Each change of its outcome, which is 0, 1 or [`Rule::OPEN`], is a crossing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
-    /// The program's number.
+    /// The number of the first program that it reads, whose row its crossings have.
     pub program: usize,
-    /// It names columns by their positions. It must read none that holds ids.
+    /// Those of any others.
+    pub others: Vec<usize>,
+    /// It names columns by their positions among the [`Row`]s of those programs, laid end to end. It must read none
+    /// that holds ids.
     pub condition: Expr,
     /// The sets that it names.
     pub sets: Vec<Vec<Value>>,
@@ -40,9 +43,20 @@ impl Rule {
     /// The outcome for a row that does not match by what is kept, but may by what a cap has left out.
     pub const OPEN: Value = 2;
 
+    /// Every program that it reads, in the order of their columns.
+    pub fn programs(&self) -> impl Iterator<Item = usize> {
+        [self.program].into_iter().chain(self.others.iter().copied())
+    }
+
     /// The positions of the columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         Expr::columns_of([&self.condition])
+    }
+
+    /// Its outcome for a vertex that has these rows, by program.
+    pub fn outcome(&self, rows: &[Row]) -> Value {
+        let columns = self.programs().flat_map(|program| rows[program]).map(|value| vec![value.into()]);
+        self.condition.evaluate(&Batch::new(1, columns.collect()), &self.sets)[0]
     }
 }
 
@@ -72,7 +86,7 @@ pub struct Crossing {
     pub id: VertexId,
     /// The watched column's value in the superstep before. For a rule it is 0 if the vertex now matches, and otherwise 1.
     pub before: u64,
-    /// Its row in this one.
+    /// Its row in this one. The columns of ids say nothing if a rule reads several programs.
     pub after: Row,
     /// False if the program reached its limit on rounds in this one.
     pub has_converged: bool,

@@ -104,6 +104,7 @@ impl History {
             held: &self.held,
             vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
             choices: self.state.choices(),
+            rules: self.state.rules(),
             lost_writes: &self.lost_writes,
             // Cases and snapshots stay where they are.
             past: None,

@@ -14,7 +14,7 @@ use crate::session::answer_limit;
 use crate::{Download, Error};
 
 /// A gateway may pin a superstep, and then work at a query for 30 s.
-const QUERY_LIMIT: Duration = PINNING_LIMIT.saturating_add(Duration::from_secs(30));
+pub(super) const QUERY_LIMIT: Duration = PINNING_LIMIT.saturating_add(Duration::from_secs(30));
 
 impl Client {
     /// Answers a `SELECT` from one superstep. `Row` is a tuple of the columns' types, or a list of

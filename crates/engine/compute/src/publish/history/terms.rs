@@ -27,6 +27,7 @@ impl History {
     pub(in crate::publish) fn begin_term(&mut self, layout: &Arc<Layout>) {
         self.layout = Arc::clone(layout);
         self.homes = layout.epoch.homes();
+        self.term_began = self.last;
         // A worker that has just joined was the home of nothing, so it has missed no change.
         self.programs.iter_mut().for_each(|program| program.forget_through(0));
     }

@@ -5,13 +5,11 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 use tidewater_client::{AlertEvent, Client, Error, Pin, Stamp, Wanted};
 
+use super::Alert;
 use crate::persist;
 
 /// The most rows that a query may give.
 const PAGE_ROWS: usize = 100_000;
-
-/// The fields of an alert of any program, in the gateway's order.
-pub(crate) type Alert = indexmap::IndexMap<String, Value>;
 
 /// Runs a rule on the columns of `program` as a query, through any outage. Each alert also has `catch_up`.
 pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
@@ -54,7 +52,14 @@ async fn in_pages(pin: &Pin, sql: &str, program: &str) -> Result<AlertEvent<Aler
             pin.query::<Vec<Value>>(&sql).await.map(|answer| answer.value)
         };
         let page = next_rows("").await?;
-        let capped = if page.complete { Vec::new() } else { next_rows(&format!(" AND {program}_capped")).await?.rows };
+        let capped = match page.complete {
+            true => Vec::new(),
+            // The cap may be another program's, and this one have no such column.
+            false => match next_rows(&format!(" AND {program}_capped")).await {
+                Err(Error::Refused(problem)) if problem.status == 400 => Vec::new(),
+                capped => capped?.rows,
+            },
+        };
         let capped = BTreeSet::from_iter(capped.iter().map(|row| row[0].as_u64()));
         let is_last = page.rows.len() < PAGE_ROWS;
         alerts.extend(page.rows.into_iter().map(|row| {

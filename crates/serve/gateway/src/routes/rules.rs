@@ -1,0 +1,220 @@
+//! The rules that a cluster keeps in its control log, and checking numbers against a rule.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use axum::{Extension, Json};
+use tidewater_api::{
+    CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standing,
+    Standings, Wanted,
+};
+use tidewater_cluster::control::Control;
+use tidewater_frontend::Pin;
+use tidewater_inquiry::Profile;
+use tidewater_model::hash::mix_all;
+use tidewater_model::{Mark, VertexId};
+use tidewater_protocol::control::{RULES_MAX, StoredRule, StoredRules};
+use tidewater_protocol::results::{self, Layout};
+use tidewater_query::{Catalog, Memory, Plan, QueryError, SQL_BYTES_MAX, plan_condition, plan_rule};
+use tidewater_records::Numbering;
+
+use super::query::memory;
+use crate::budget::Account;
+use crate::cluster::Cluster;
+use crate::cluster::anchored::{in_time, order_in_time};
+use crate::http::Upload;
+use crate::limits::{FEED_COST, ORDER_LIMIT, QUERY_BODY, RULE_BYTES_MAX};
+use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
+use crate::reads::watch::Watch;
+use crate::refusal::Refusal;
+use crate::security::audit::Action;
+use crate::security::{Caller, Security};
+use crate::stamps::stamped;
+
+const NAME_BYTES_MAX: usize = 64;
+/// So many ids of twenty digits fit one query.
+const IDS_OF_A_QUERY: usize = SQL_BYTES_MAX / 24;
+
+/// The stored rules
+#[utoipa::path(get, path = "/v1/rules", tag = "Reads",
+    responses((status = OK, description = "Every rule that has been stored", body = Rules)),
+)]
+pub async fn list(
+    State(cluster): State<Arc<Cluster>>,
+    Extension(account): Extension<Arc<Account>>,
+) -> Result<Json<Rules>, Refusal> {
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    account.scans.admit(FEED_COST).await;
+    in_time(control.catch_up()).await?;
+    let (catalog, mut rules) = (Catalog::for_rules(control, &*layout(&cluster).await?), Vec::new());
+    for (name, StoredRule { when, until }) in control.read(|state| state.rules().clone()) {
+        let conditions = Conditions { when, until };
+        let fault = plan_rule(&conditions.opening(), &catalog).await.err().map(|fault| fault.to_string());
+        rules.push(Rule { name, conditions, fault });
+    }
+    Ok(Json(Rules { rules }))
+}
+
+/// Store a rule
+///
+/// It is refused as a query's condition would be, with 422 if a feed could not follow it, and with 409 if another rule
+/// has that name and `replace` is not given.
+#[utoipa::path(post, path = "/v1/rules/create", tag = "Writes", request_body = RuleCreation,
+    responses((status = OK, description = "The rule, now stored", body = Rule)),
+)]
+pub async fn create(
+    State(cluster): State<Arc<Cluster>>,
+    State(security): State<Arc<Security>>,
+    (Extension(control), Extension(caller)): (Extension<Control>, Extension<Caller>),
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<Rule>, Refusal> {
+    let RuleCreation { name, when, until, replace } = body.receive(QUERY_BODY).await?.json(&headers)?;
+    check_name(&name)?;
+    let conditions = Conditions { when, until };
+    caller.account.scans.admit(FEED_COST).await;
+    let catalog = Catalog::for_rules(&control, &*layout(&cluster).await?);
+    plan(&conditions, &catalog).await?;
+    let (when, until) = (conditions.when.clone(), conditions.until.clone());
+    let action = Action::CreateRule { rule: &name, when: &when, until: until.as_deref() };
+    security.audit().record(&caller, vec![action]).await?;
+    let judge = |rules: &StoredRules| match rules.contains_key(&name) {
+        true if !replace => Err(Refusal::new(
+            StatusCode::CONFLICT,
+            format!("there is another rule called {name}; choose a new name, or say to replace it"),
+        )),
+        false if rules.len() >= RULES_MAX => Err(Refusal::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            format!("a cluster keeps at most {RULES_MAX} rules; drop one first"),
+        )),
+        _ => Ok(()),
+    };
+    order_in_time(control.set_rule(&name, Some(StoredRule { when, until }), judge)).await??;
+    Ok(Json(Rule { name, conditions, fault: None }))
+}
+
+/// Drop a rule
+///
+/// Its feeds stop. To drop one that is not there does nothing, so the request can be repeated.
+#[utoipa::path(post, path = "/v1/rules/drop", tag = "Writes", request_body = RuleName,
+    responses((status = OK, description = "The name, which no rule now has", body = RuleName)),
+)]
+pub async fn remove(
+    State(security): State<Arc<Security>>,
+    (Extension(control), Extension(caller)): (Extension<Control>, Extension<Caller>),
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Json<RuleName>, Refusal> {
+    let RuleName { name } = body.json(&headers).await?;
+    check_name(&name)?;
+    caller.account.scans.admit(FEED_COST).await;
+    security.audit().record(&caller, vec![Action::DropRule { rule: &name }]).await?;
+    order_in_time(control.set_rule(&name, None, |_| Ok::<_, Refusal>(()))).await??;
+    Ok(Json(RuleName { name }))
+}
+
+/// Hold numbers against a rule
+///
+/// It tells all that a feed needs to know to close their alerts. A number that is not in the graph has zeros.
+#[utoipa::path(post, path = "/v1/rules/check", tag = "Reads", params(PinName, Wanted), request_body = RuleCheck,
+    responses((status = OK, description = "How each stands", body = Stamped<Standings<tidewater_api::Profile>>)),
+)]
+pub async fn check(
+    State(pins): State<Arc<Pins>>,
+    Extension(account): Extension<Arc<Account>>,
+    moment: Moment,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let RuleCheck { rule, ids } = body.receive(QUERY_BODY).await?.json(&headers)?;
+    if ids.len() > CHECKED_IDS_MAX {
+        return Err(Refusal::malformed(format!("at most {CHECKED_IDS_MAX} numbers can be checked at once")));
+    }
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), standings(shared.pin(), &rule, &ids, memory(&account)).await?))
+    };
+    pins.inquire(&account, moment, answer).await
+}
+
+/// A rule as it opens alerts, and each of its conditions by itself.
+struct Planned {
+    opening: results::Rule,
+    when: results::Rule,
+    until: Option<results::Rule>,
+}
+
+async fn plan(conditions: &Conditions, catalog: &Catalog) -> Result<Planned, Refusal> {
+    let Conditions { when, until } = conditions;
+    if when.len() + until.as_ref().map_or(0, String::len) > RULE_BYTES_MAX {
+        return Err(Refusal::malformed(format!("a rule's conditions may have {RULE_BYTES_MAX} bytes between them")));
+    }
+    let when = plan_condition(when, catalog).await?;
+    let until = match until {
+        Some(until) => Some(plan_condition(until, catalog).await?),
+        None => None,
+    };
+    Ok(Planned { opening: plan_rule(&conditions.opening(), catalog).await?, when, until })
+}
+
+async fn standings(
+    pin: &Pin,
+    rule: &Conditions,
+    ids: &[VertexId],
+    memory: Memory,
+) -> Result<Standings<Profile>, Refusal> {
+    let catalog = Catalog::for_rules(pin.control(), pin.layout());
+    let Planned { opening, when, until } = plan(rule, &catalog).await?;
+    let (program, has_converged) = (opening.program, opening.programs().all(|it| pin.stamp().has_converged(it)));
+    let watch = Watch::of_planned(opening, pin.layout(), pin.control());
+    let marks = BTreeMap::from_iter(pin.marks(ids).await?.into_iter().map(|(id, mark, _)| (id, mark)));
+    let calls = calls_made(pin, ids, &memory).await?;
+    let numbers = ids.iter().zip(pin.lookup(ids).await?).map(|(id, found)| {
+        let rows = found.map_or_else(|| catalog.vacant_rows(), |found| found.rows);
+        Standing {
+            subscriber: watch.profile(*id, rows[program], has_converged),
+            matches: when.outcome(&rows) == 1,
+            until: until.as_ref().is_some_and(|until| until.outcome(&rows) == 1),
+            flagged: marks.get(id) == Some(&Mark::Flagged),
+            cleared: marks.get(id) == Some(&Mark::Cleared),
+            calls: calls.get(id).copied(),
+        }
+    });
+    Ok(Standings { time: pin.summary().stream_time.time, numbers: numbers.collect() })
+}
+
+/// Calls end a whole step of the window at a time. So a new one raises their count, or else the first time moves too.
+async fn calls_made(pin: &Pin, ids: &[VertexId], memory: &Memory) -> Result<BTreeMap<VertexId, CallsMade>, QueryError> {
+    let mut made = BTreeMap::new();
+    for ids in ids.chunks(IDS_OF_A_QUERY) {
+        let ids = Vec::from_iter(ids.iter().map(|id| format!("+{id}"))).join(",");
+        let sql = format!(
+            "SELECT src, max(time_max), max(time_min), min(first_time_min), sum(weight) FROM edges WHERE src IN ({ids}) \
+             GROUP BY src"
+        );
+        let cells =
+            tidewater_query::answer(&Plan::of(&sql, pin, Numbering::default()).await?, pin, memory).await?.cells;
+        for &[id, latest_max, last, first, calls] in cells.as_chunks().0 {
+            let checksum = mix_all([last, first, calls].map(|it| it as u64)) as u32;
+            made.insert(id as VertexId, CallsMade { latest_max: latest_max as u32, checksum });
+        }
+    }
+    Ok(made)
+}
+
+async fn layout(cluster: &Cluster) -> Result<Arc<Layout>, Refusal> {
+    Ok(Arc::clone(&cluster.read(Wanted::LATEST, |reader, wanted| reader.summary(wanted)).await?.layout))
+}
+
+/// A name goes into alerts' ids, and into the names of groups and files.
+fn check_name(name: &str) -> Result<(), Refusal> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if is_plain && name.len() <= NAME_BYTES_MAX && name.starts_with(|first: char| first.is_ascii_alphanumeric()) {
+        return Ok(());
+    }
+    Err(Refusal::malformed(format!(
+        "a rule's name has up to {NAME_BYTES_MAX} letters, digits, `-`, `_` and `.`, and begins with a letter or digit"
+    )))
+}

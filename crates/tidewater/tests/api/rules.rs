@@ -1,0 +1,227 @@
+//! Stored rules, and their alerts at a webhook.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::mpsc::{Receiver, channel};
+
+use serde_json::json;
+use tidewater_client::{AlertEvent, Conditions, Interest};
+use tidewater_harness::{Process, wait_for};
+
+use super::*;
+
+const MARCH: u32 = 1_709_251_200;
+const HOUR: u32 = 3_600;
+
+/// A case system, which answers every request with one status, and has those that it has not refused.
+struct Webhook {
+    url: String,
+    status: Arc<AtomicU16>,
+    received: Receiver<Value>,
+    seen: Vec<Value>,
+}
+
+impl Webhook {
+    fn start() -> Self {
+        let (listener, (sender, received)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+        let (url, status) =
+            (format!("http://{}/secret", listener.local_addr().unwrap()), Arc::new(AtomicU16::new(200)));
+        let answered = Arc::clone(&status);
+        let serve = move |stream: std::net::TcpStream| {
+            let mut reader = BufReader::new(&stream);
+            let headers = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+            let mut body = vec![0; headers.iter().find_map(|it| it.strip_prefix("content-length: "))?.parse().ok()?];
+            reader.read_exact(&mut body).ok()?;
+            let is_known = headers.iter().any(|it| it == "authorization: Bearer cases");
+            let status = if is_known { answered.load(Ordering::SeqCst) } else { 401 };
+            if status == 200 {
+                sender.send(serde_json::from_slice(&body).unwrap()).ok()?;
+            }
+            write!(&stream, "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").ok()
+        };
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| _ = serve(stream)));
+        Self { url, status, received, seen: Vec::new() }
+    }
+
+    fn feed(&self, cluster: &Cluster, watched: &str) -> Process {
+        let mut command = Command::new(BINARY);
+        command.args(["feed", "alerts", "--webhook", &self.url]).args(watched.split(' '));
+        command.env("TIDEWATER_URL", cluster.gateways().join(",")).env("XDG_STATE_HOME", cluster.dir());
+        let feed = Process::spawn(command.env("TIDEWATER_WEBHOOK_AUTHORIZATION", "Bearer cases"));
+        wait_for("the feed to begin", || feed.output().contains("sending the alerts").then_some(()));
+        feed
+    }
+
+    /// The next record that is no repeat.
+    fn next(&mut self) -> Value {
+        loop {
+            let record = self.received.recv_timeout(PATIENCE).unwrap();
+            let identity = json!([record["alert_id"], record["alert_state"]]);
+            if record["type"] == "gap" || !self.seen.contains(&identity) {
+                self.seen.push(identity);
+                return record;
+            }
+        }
+    }
+
+    #[track_caller]
+    fn expect(&mut self, id: u64, closed_by: Option<&str>) -> Value {
+        let (record, state) = (self.next(), if closed_by.is_some() { "closed" } else { "open" });
+        assert_eq!(
+            json!([record["id"], record["alert_state"], record["closed_by"]]),
+            json!([id, state, closed_by]),
+            "{record}"
+        );
+        record
+    }
+}
+
+fn calls(src: u64, callees: std::ops::Range<u64>, time: u32) -> Vec<Change> {
+    callees.map(|dst| insert(src, dst, 1, time)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alert_outlasts_dips_and_restarts_and_closes_for_a_mark_its_until_or_a_quiet_day() {
+    let cluster =
+        start(&["--workers", "2", "--programs", "suspicion,degrees", "--window", "7d", "--until", "2024-04-01"]).await;
+    let when = "out_degree >= 3 AND in_degree <> 1 AND NOT cleared";
+    run(&cluster, &["rule", "create", "busy", "--when", when, "--until", "in_degree = 2 -- rung back"]).unwrap();
+    let old = async |source: &str, changes: Vec<Change>| {
+        let batch = Batch::numbered(Source::new(source).unwrap(), 0, changes);
+        let options = WriteOptions { take_old_calls: true, ..WriteOptions::default() };
+        await_position(&cluster, cluster.client().write_with(&batch, options).await.unwrap().position).await;
+    };
+    old("before", calls(1, 100..103, MARCH)).await;
+    assert_eq!(run(&cluster, &["rule", "test", "busy"]).unwrap().lines().nth(1), Some("1"));
+    let mut webhook = Webhook::start();
+    let mut feed = webhook.feed(&cluster, "--rule busy --reasons");
+    let first = webhook.expect(1, None);
+    assert!(first["catch_up"] == true && first["reasons"].is_array() && first["alert_time"] == MARCH, "{first}");
+
+    // It dips, and rises again, while the feed is dead and while it is not.
+    old("dip", calls(50, 1..2, MARCH)).await;
+    feed.crash();
+    old("rise", [51, 52].map(|src| insert(src, 1, 1, MARCH)).into()).await;
+    webhook.status.store(503, Ordering::SeqCst);
+    old("second", calls(2, 100..103, MARCH)).await;
+    let mut feed = webhook.feed(&cluster, "--rule busy --reasons");
+    wait_for("a refusal", || feed.output().contains("waiting for the webhook").then_some(()));
+    assert!(!feed.output().contains("secret"), "{}", feed.output());
+    feed.crash();
+    webhook.status.store(200, Ordering::SeqCst);
+    let mut feed = webhook.feed(&cluster, "--rule busy --reasons");
+    webhook.expect(2, None);
+
+    apply(&cluster, "verdict", &[Change::Flag(1)]).await;
+    assert_eq!(webhook.expect(1, Some("mark"))["alert_id"], first["alert_id"]);
+    old("back", [51, 52].map(|src| insert(src, 2, 1, MARCH)).into()).await;
+    webhook.expect(2, Some("until"));
+
+    // The flagged number still matches, and a catch-up must not raise it again.
+    recover_from_a_kill(&cluster, "worker-1").await;
+    old("third", calls(3, 100..103, MARCH)).await;
+    let third = std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
+    assert_eq!([&third["id"], &third["alert_state"]], [&json!(3), &json!("open")]);
+    old("lapse", [calls(50, 3..4, MARCH), calls(3, 100..101, MARCH + 20 * HOUR)].concat()).await;
+    old("fourth", calls(4, 100..103, MARCH + 43 * HOUR)).await;
+    webhook.expect(4, None);
+    apply(&cluster, "acquittal", &[Change::Clear(4)]).await;
+    webhook.expect(4, Some("mark"));
+    old("later", calls(60, 61..62, MARCH + 68 * HOUR)).await;
+    assert_eq!(webhook.expect(3, Some("quiet"))["alert_id"], third["alert_id"]);
+
+    run(&cluster, &["rule", "create", "busy", "--replace", "--when", "in_degree = 1 AND degree = 1"]).unwrap();
+    assert_eq!(webhook.next()["type"], "gap");
+    webhook.expect(61, None);
+    run(&cluster, &["rule", "drop", "busy"]).unwrap();
+    assert!(feed.wait().code() == Some(78) && feed.output().contains("no rule busy"), "{}", feed.output());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_threshold_is_such_a_rule_and_a_webhook_that_refuses_loses_nothing() {
+    let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
+    let mut feed = webhook.feed(&cluster, "--threshold 3 --column out_degree");
+    webhook.status.store(404, Ordering::SeqCst);
+    apply(&cluster, "rise", &calls(1, 100..103, 0)).await;
+    assert!(feed.wait().code() == Some(78) && feed.output().contains("404"), "{}", feed.output());
+    webhook.status.store(200, Ordering::SeqCst);
+    apply(&cluster, "fall", &[Change::Expire { src: 1, dst: 100 }]).await;
+    apply(&cluster, "again", &calls(1, 103..105, 0)).await;
+    let _feed = webhook.feed(&cluster, "--threshold 3 --column out_degree");
+    while webhook.next()["id"] != 1 {}
+    apply(&cluster, "verdict", &[Change::Flag(1)]).await;
+    let closing = std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
+    assert_eq!(
+        json!([closing["closed_by"], closing["previous_out_degree"], closing["out_degree"]]),
+        json!(["mark", 3, 4])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rules_are_checked_as_they_are_stored_and_outlast_a_restart_and_a_restore() {
+    let options = ["--workers", "1", "--programs", "fraud,degrees"];
+    let mut cluster = start(&options).await;
+    let create = |name, when, more: &[&str]| run(&cluster, &[&["rule", "create", name, "--when", when], more].concat());
+    create("high", "score > 500 AND degree > 2", &["--until", "score < 100"]).unwrap();
+    create("high", "score > 500 AND degree > 2", &["--until", "score < 100"]).unwrap();
+    for (name, when, more, fault) in [
+        ("high", "flagged", &[][..], "another rule"),
+        ("a b", "flagged", &[], "name"),
+        ("low", "score < 5", &[], "not in the graph"),
+        ("odd", "colour = 1", &[], "colour"),
+        ("torn", "flagged) OR (flagged", &[], ")"),
+        ("torn", "flagged", &["--until", "flagged) OR (flagged"], ")"),
+    ] {
+        let refusal = create(name, when, more).unwrap_err();
+        assert!(refusal.contains(fault), "{when}: {refusal}");
+    }
+    assert!(run(&cluster, &["rule", "drop", "hihg"]).unwrap_err().contains("no rule hihg"));
+    let rules = cluster.client().rules().await.unwrap();
+    let conditions = Conditions { when: "score > 500 AND degree > 2".into(), until: Some("score < 100".into()) };
+    assert_eq!(rules, [tidewater_client::Rule { name: "high".into(), conditions, fault: None }]);
+
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    assert_eq!(start_restored(&cluster, "backup", &options).await.client().rules().await.unwrap(), rules);
+    assert!(cluster.supervisor().stop().success());
+    cluster.resume(&["--workers", "1", "--programs", "fraud"]);
+    let has_fault =
+        async || cluster.client().rules().await.unwrap()[0].fault.as_ref().is_some_and(|it| it.contains("degree"));
+    eventually("the rule to lack a program", has_fault).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_and_the_later_alerts_of_a_rule_on_two_programs_add_up_to_a_later_query() {
+    let cluster = start(&["--workers", "3", "--programs", "fraud,degrees"]).await;
+    let (client, condition, mut random) =
+        (cluster.client(), "score > 0 AND degree % 2 = 1", fastrand::Rng::with_seed(5));
+    let (start, mut expected) = (client.status(Wanted::LATEST).await.unwrap().superstep, Vec::new());
+    for step in 0..40 {
+        let changes = Vec::from_iter((0..12).map(|_| match (random.u8(..8), random.u64(..14), random.u64(..14)) {
+            (0, id, _) => Change::Flag(id),
+            (1, id, _) => Change::Unflag(id),
+            (2..5, src, dst) => insert(src, dst, 9, 0),
+            (_, src, dst) => Change::Expire { src, dst },
+        }));
+        let cutoff = apply(&cluster, &format!("step-{step}"), &changes).await;
+        let sql = format!("SELECT id FROM subscribers WHERE {condition} ORDER BY id");
+        expected.push((cutoff, client.query::<(u64,)>(&sql, Wanted::including(cutoff)).await.unwrap().value.rows));
+    }
+    let last = apply(&cluster, "last", &[Change::Flag(99), insert(99, 98, 1, 0)]).await;
+    let mut feed = client.alerts_for::<Value>(Interest::Rule { condition: condition.into() }, start);
+    let (mut matching, mut expected) = (std::collections::BTreeSet::new(), expected.into_iter().peekable());
+    while expected.peek().is_some() {
+        let event = feed.next().await.unwrap();
+        assert!(!matches!(event, AlertEvent::Gap { .. }), "{event:?}");
+        let AlertEvent::Alerts { cutoff, alerts, .. } = event else { continue };
+        while let Some((_, ids)) = expected.next_if(|(at, _)| *at < cutoff) {
+            assert_eq!(Vec::from_iter(matching.iter().map(|&id| (id,))), ids, "before {cutoff} of {last}");
+        }
+        for alert in alerts {
+            let id = alert["id"].as_u64().unwrap();
+            assert!(if alert["matches"] == true { matching.insert(id) } else { matching.remove(&id) }, "{alert}");
+            assert!(alert["community"].is_null() && (alert["matches"] == false || alert["score"] != 0), "{alert}");
+        }
+    }
+}

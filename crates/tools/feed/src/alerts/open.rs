@@ -1,0 +1,137 @@
+//! Which of a rule's alerts are open. One stays so until its number is marked, the rule's `until` holds, or it no longer
+//! matches and has made no call for a day. So it does not flap, and calling more never withdraws it.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tidewater_client::{ClusterId, Standing};
+use tidewater_model::{Position, Superstep, Time};
+
+use super::Alert;
+
+const QUIET: Time = 86_400;
+
+/// The superstep that a record is of.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Moment {
+    pub cluster: Option<ClusterId>,
+    pub superstep: Superstep,
+    pub cutoff: Position,
+    pub time: Time,
+}
+
+/// What a feed keeps of a number's alert.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub stage: Stage,
+    pub opened: Moment,
+    /// As it was first sent.
+    pub alert: Alert,
+    /// Whether the number was flagged then, and whether cleared.
+    mark: (bool, bool),
+    /// It has made no call after this time, and the alert is no younger.
+    active_until: Time,
+    /// The checksum of its calls when that was last raised.
+    calls: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Stage {
+    /// It is kept before it is sent, so that a feed which is killed meanwhile sends it again under the same id.
+    Unsent,
+    Open,
+    /// A mark has closed it, but the number still matches. It gets no other alert until it has ceased to.
+    Settled,
+}
+
+/// Why an alert closes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Closing {
+    Mark,
+    Until,
+    Quiet,
+}
+
+impl Entry {
+    /// The number's `standing` may be later than its alert, whose own marks are then the better word.
+    pub fn open(rule: &str, opened: Moment, mut alert: Alert, standing: &Standing<Alert>) -> Self {
+        let noted = |column| alert.get(column).and_then(Value::as_bool);
+        let mark = (noted("flagged").unwrap_or(standing.flagged), noted("cleared").unwrap_or(standing.cleared));
+        let id = format!("{rule}:{}:{}", super::number_of(&alert), opened.cutoff);
+        alert.insert("alert_id".into(), id.into());
+        alert.insert("alert_state".into(), "open".into());
+        alert.insert("alert_time".into(), opened.time.into());
+        let active_until = standing.calls.map_or(0, |calls| calls.latest_max).max(opened.time);
+        Self { stage: Stage::Unsent, opened, alert, mark, active_until, calls: standing.calls.map(|it| it.checksum) }
+    }
+
+    /// Takes in how its number stands at some stream time, and says if that closes it.
+    pub fn review(&mut self, standing: &Standing<Alert>, time: Time) -> Option<Closing> {
+        if let Some(calls) = standing.calls.filter(|calls| self.calls != Some(calls.checksum)) {
+            (self.calls, self.active_until) = (Some(calls.checksum), self.active_until.max(calls.latest_max));
+        }
+        if (standing.flagged, standing.cleared) != self.mark {
+            Some(Closing::Mark)
+        } else if standing.until {
+            Some(Closing::Until)
+        } else {
+            (!standing.matches && time.saturating_sub(self.active_until) >= QUIET).then_some(Closing::Quiet)
+        }
+    }
+
+    /// The record that closes it, with the number's present results. A threshold's also has what it opened with.
+    pub fn closing_alert(&self, standing: &Standing<Alert>, why: Closing, threshold_column: Option<&str>) -> Alert {
+        let mut alert = standing.subscriber.clone();
+        if let Some((column, value)) = threshold_column.and_then(|column| self.alert.get_key_value(column)) {
+            alert.insert(format!("previous_{column}"), value.clone());
+        }
+        alert.insert("matches".into(), standing.matches.into());
+        alert.extend(["alert_id", "alert_time"].map(|field| (field.into(), self.alert[field].clone())));
+        alert.insert("alert_state".into(), "closed".into());
+        alert.insert("closed_by".into(), serde_json::json!(why));
+        alert
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_client::CallsMade;
+
+    use super::*;
+
+    fn standing(matches: bool, latest_max: Time, checksum: u32) -> Standing<Alert> {
+        let (subscriber, calls) = (Alert::from([("id".into(), 7.into())]), Some(CallsMade { latest_max, checksum }));
+        Standing { subscriber, matches, until: false, flagged: false, cleared: false, calls }
+    }
+
+    fn opened(standing: &Standing<Alert>) -> Entry {
+        let moment = Moment { cluster: None, superstep: 1, cutoff: 3, time: 100 };
+        Entry::open("high", moment, standing.subscriber.clone(), standing)
+    }
+
+    #[test]
+    fn an_alert_that_no_longer_matches_closes_a_day_after_its_last_call_though_that_is_kept_only_to_the_day() {
+        let mut entry = opened(&standing(true, 100, 1));
+        assert_eq!(entry.review(&standing(true, QUIET, 1), 9 * QUIET), None, "it still matches");
+        assert_eq!(entry.review(&standing(false, 500, 2), 500), None);
+        assert_eq!(entry.review(&standing(false, QUIET, 2), QUIET + 499), None);
+        assert_eq!(entry.review(&standing(false, QUIET, 2), QUIET + 500), Some(Closing::Quiet));
+        assert_eq!(entry.review(&standing(false, QUIET + 500, 3), QUIET + 500), None, "it has called again");
+    }
+
+    #[test]
+    fn a_window_that_is_shorter_than_a_day_closes_no_alert_sooner() {
+        let (mut entry, gone) = (opened(&standing(true, 100, 1)), Standing { calls: None, ..standing(false, 0, 0) });
+        assert_eq!([99, 100].map(|time| entry.review(&gone, QUIET + time)), [None, Some(Closing::Quiet)]);
+    }
+
+    #[test]
+    fn only_a_change_of_mark_closes_it_so_that_a_rule_may_be_about_flagged_numbers() {
+        let (plain, flagged) = (standing(true, 100, 1), Standing { flagged: true, ..standing(true, 100, 1) });
+        assert_eq!(opened(&plain).review(&flagged, 100), Some(Closing::Mark));
+        assert_eq!(opened(&flagged).review(&flagged, 100), None);
+        assert_eq!(opened(&flagged).review(&plain, 100), Some(Closing::Mark));
+        assert_eq!(opened(&plain).review(&Standing { until: true, ..plain }, 100), Some(Closing::Until));
+    }
+}

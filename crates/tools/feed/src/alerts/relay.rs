@@ -1,0 +1,375 @@
+//! Following a cluster's crossings to an outlet.
+//!
+//! Alerts open at crossings, so none is missed however briefly it matched. They close at *reviews*, which ask how the
+//! open ones stand. A review, like a catch-up, is of some superstep, and takes effect in that one's turn.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use serde_json::Value;
+use tidewater_client::{
+    AlertEvent, AlertPlace, Alerts, CHECKED_IDS_MAX, Client, ClusterId, Conditions, Interest, Stamped, Standings,
+    Wanted,
+};
+use tidewater_model::hash::checksum;
+use tidewater_model::{Position, Superstep, Time, VertexId};
+
+use super::matches::all_matches;
+use super::open::{Closing, Entry, Moment, Stage};
+use super::{Alert, AlertFeed, Kept, Outlet, Record, Watched, json, number_of};
+use crate::{Error, Figures, persist};
+
+const REVIEW_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// However many alerts are open, reviews take no more than about a tenth of the time.
+const REVIEW_PAUSE_FACTOR: u32 = 10;
+/// Listing the rules costs an append to the control log.
+const RULE_CHECK_EVERY: Duration = Duration::from_secs(10);
+const REASONS_AT_ONCE: usize = 4;
+const CONTACTS_OF_A_REASON: usize = 5;
+
+pub(super) async fn run(
+    feed: &AlertFeed,
+    client: &Client,
+    outlet: &impl Outlet,
+    figures: &Figures,
+) -> Result<Infallible, Error> {
+    let Kept { mut place, mut is_first, mut entries } = outlet.kept().await?;
+    loop {
+        let stored = stored_rule(feed, client).await?;
+        let interest = match (&feed.watched, &stored) {
+            (Watched::Threshold(subscription), _) => subscription.clone().into(),
+            (Watched::Changes { condition, .. }, _) => Interest::Rule { condition: condition.clone() },
+            (Watched::Rule(_), stored) => {
+                Interest::Rule { condition: stored.iter().map(Conditions::opening).collect() }
+            }
+        };
+        let digest = format!("{:016x}", checksum(0, json(&interest).as_bytes()));
+        // Those who met another rule or threshold have been told, so a place that was kept for that one is none.
+        let after = place.take().filter(|(_, kept)| kept.as_ref().is_none_or(|kept| *kept == digest)).map(|it| it.0);
+        let mut relay = Relay { feed, client: client.anew(), outlet, figures, stored, digest, entries: &mut entries };
+        relay.follow(interest, after, std::mem::take(&mut is_first)).await?;
+        tracing::info!("the rule has been replaced, so the feed begins again with a gap");
+    }
+}
+
+async fn stored_rule(feed: &AlertFeed, client: &Client) -> Result<Option<Conditions>, Error> {
+    let Watched::Rule(name) = &feed.watched else { return Ok(None) };
+    let client = client.anew();
+    let rule = persist(|| client.rules()).await?.into_iter().find(|rule| rule.name == *name);
+    let missing =
+        || Error::Stuck(format!("the cluster has no rule {name}; `tidewater rule list` shows those that it has"));
+    Ok(Some(rule.ok_or_else(missing)?.conditions))
+}
+
+struct Relay<'a, O> {
+    feed: &'a AlertFeed,
+    /// It keeps to one cluster, so it is made anew at each gap.
+    client: Client,
+    outlet: &'a O,
+    figures: &'a Figures,
+    stored: Option<Conditions>,
+    /// Stands for what the feed watches.
+    digest: String,
+    entries: &'a mut BTreeMap<VertexId, Entry>,
+}
+
+/// What a feed watches, as far as only the cluster can say.
+struct Subject {
+    conditions: Conditions,
+    program: String,
+    threshold_column: Option<String>,
+}
+
+impl<O: Outlet> Relay<'_, O> {
+    /// Returns when its rule has been replaced. While it must catch up it keeps no place, so that a feed which is
+    /// restarted meanwhile catches up too.
+    async fn follow(&mut self, interest: Interest, after: Option<AlertPlace>, is_first: bool) -> Result<(), Error> {
+        let mut must_catch_up = after.is_none();
+        let after = self.begin(after, is_first).await?;
+        tracing::info!("sending the alerts after {after}");
+        let mut alerts = self.client.resume_alerts(interest, after);
+        let (mut unsent, mut reviews) = (None::<AlertEvent<Alert>>, VecDeque::new());
+        let (mut next_review, mut next_rule_check) = (Instant::now(), Instant::now() + RULE_CHECK_EVERY);
+        loop {
+            let event = match alerts.next().await {
+                Err(error) if error.is_temporary() => {
+                    tracing::warn!("waiting for the cluster: {error}");
+                    continue;
+                }
+                event => event?,
+            };
+            let (place, subject) = (alerts.place(), self.subject(&alerts));
+            if matches!(event, AlertEvent::Gap { .. }) {
+                (must_catch_up, unsent, reviews, self.client) = (true, None, VecDeque::new(), self.client.anew());
+                self.outlet.keep_place(None).await?;
+            }
+            self.close(&mut reviews, place.superstep.saturating_sub(1), place.cluster, &subject).await?;
+            if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep()) {
+                self.catch_up(matches, place.cluster, &subject).await?;
+                must_catch_up = false;
+            }
+            let is_delayed = matches!(event, AlertEvent::Delayed { .. });
+            self.tell(event, place.cluster, &subject).await?;
+            if !must_catch_up {
+                self.outlet.keep_place(Some((place, &self.digest))).await?;
+            } else if unsent.is_none() {
+                // The cluster may have been restored, and then the feed's next event is a gap, which discards these.
+                let condition = subject.conditions.opening();
+                unsent = Some(all_matches(&self.client.anew(), &condition, &subject.program).await?);
+            }
+            self.close(&mut reviews, place.superstep, place.cluster, &subject).await?;
+            if reviews.is_empty() && !is_delayed && Instant::now() >= next_review {
+                let began = Instant::now();
+                let open = self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Open).map(|(&id, _)| id);
+                reviews = self.standings(&Vec::from_iter(open), &subject).await?.into();
+                next_review = began + REVIEW_PAUSE_MIN.max(REVIEW_PAUSE_FACTOR * began.elapsed());
+                self.figures.open_alerts.set(reviews.iter().map(|it| it.value.numbers.len() as i64).sum());
+            }
+            if Instant::now() >= next_rule_check {
+                if stored_rule(self.feed, &self.client).await? != self.stored {
+                    return Ok(());
+                }
+                next_rule_check = Instant::now() + RULE_CHECK_EVERY;
+            }
+            self.figures.note_round();
+        }
+    }
+
+    /// Returns the place from which to go on.
+    async fn begin(&mut self, after: Option<AlertPlace>, is_first: bool) -> Result<AlertPlace, Error> {
+        let unsent = self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Unsent).map(|(&id, _)| id);
+        self.send_openings(&Vec::from_iter(unsent)).await?;
+        self.outlet.keep_place(after.map(|after| (after, &*self.digest))).await?;
+        if let Some(after) = after {
+            return Ok(after);
+        }
+        let present = persist(|| self.client.status(Wanted::LATEST)).await?;
+        let (cluster, superstep) = (Some(present.value.cluster), present.superstep);
+        if !is_first {
+            tracing::warn!("the feed has no place for what it watches, so it begins with a gap");
+            self.tell_gap(&AlertEvent::Gap { after: 0, superstep }, cluster).await?;
+        }
+        Ok(AlertPlace { cluster, superstep })
+    }
+
+    fn subject(&self, alerts: &Alerts<Alert>) -> Subject {
+        let (program, column) = (alerts.program().unwrap_or_default(), alerts.column());
+        let when = match &self.feed.watched {
+            Watched::Threshold(it) => format!("\"{program}_{}\" >= {}", column.unwrap_or_default(), it.threshold),
+            Watched::Changes { condition, .. } => condition.clone(),
+            Watched::Rule(_) => String::new(),
+        };
+        let conditions = self.stored.clone().unwrap_or(Conditions { when, until: None });
+        Subject { conditions, program: program.into(), threshold_column: column.map(String::from) }
+    }
+
+    async fn tell(
+        &mut self,
+        event: AlertEvent<Alert>,
+        cluster: Option<ClusterId>,
+        subject: &Subject,
+    ) -> Result<(), Error> {
+        match event {
+            AlertEvent::Progress { .. } => {}
+            AlertEvent::Delayed { health, .. } => tracing::warn!("alerts are delayed; {health}"),
+            AlertEvent::Gap { .. } => self.tell_gap(&event, cluster).await?,
+            AlertEvent::Alerts { superstep, cutoff, time, mut alerts, unscored } => {
+                let moment = Moment { cluster, superstep, cutoff, time };
+                if self.feed.watched.has_open_alerts() {
+                    // Whichever way a settled number has crossed, it has ceased to match in between.
+                    let crossed = BTreeSet::from_iter(alerts.iter().chain(&unscored).map(number_of));
+                    self.forget_settled(crossed.into_iter()).await?;
+                    alerts.retain(|alert| subject.is_rise(alert));
+                    self.open(moment, alerts, subject).await?;
+                } else {
+                    self.send("alert", alerts.iter().map(|alert| (moment, alert))).await?;
+                }
+                self.send("unscored", unscored.iter().map(|alert| (moment, alert))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn catch_up(
+        &mut self,
+        mut matches: AlertEvent<Alert>,
+        cluster: Option<ClusterId>,
+        subject: &Subject,
+    ) -> Result<(), Error> {
+        if let AlertEvent::Alerts { superstep, cutoff, time, alerts, .. } = &mut matches
+            && self.feed.watched.has_open_alerts()
+        {
+            let matching = BTreeSet::from_iter(alerts.iter().map(number_of));
+            let others = Vec::from_iter(self.entries.keys().copied().filter(|id| !matching.contains(id)));
+            self.forget_settled(others.into_iter()).await?;
+            for (alert, column) in alerts.iter_mut().zip(subject.threshold_column.iter().cycle()) {
+                alert.insert(format!("previous_{column}"), 0.into());
+            }
+            let moment = Moment { cluster, superstep: *superstep, cutoff: *cutoff, time: *time };
+            return self.open(moment, std::mem::take(alerts), subject).await;
+        }
+        self.tell(matches, cluster, subject).await
+    }
+
+    async fn forget_settled(&mut self, numbers: impl Iterator<Item = VertexId>) -> Result<(), Error> {
+        let is_settled = |id: &VertexId| self.entries.get(id).is_some_and(|entry| entry.stage == Stage::Settled);
+        let settled = Vec::from_iter(numbers.filter(is_settled));
+        settled.iter().for_each(|id| drop(self.entries.remove(id)));
+        self.keep(&settled).await
+    }
+
+    /// Opens the alerts of those numbers that have none.
+    async fn open(&mut self, moment: Moment, mut alerts: Vec<Alert>, subject: &Subject) -> Result<(), Error> {
+        alerts.retain(|alert| !self.entries.contains_key(&number_of(alert)));
+        let (numbers, rule) = (Vec::from_iter(alerts.iter().map(number_of)), self.feed.watched.name());
+        let mut standings = self.standings(&numbers, subject).await?;
+        while standings.is_empty() && !numbers.is_empty() {
+            // These alerts are the old cluster's, and the gap that follows has them reviewed.
+            self.client = self.client.anew();
+            standings = self.standings(&numbers, subject).await?;
+        }
+        for (alert, standing) in alerts.into_iter().zip(standings.iter().flat_map(|it| &it.value.numbers)) {
+            self.entries.insert(number_of(&alert), Entry::open(rule.unwrap_or("threshold"), moment, alert, standing));
+        }
+        self.keep(&numbers).await?;
+        self.send_openings(&numbers).await
+    }
+
+    async fn send_openings(&mut self, numbers: &[VertexId]) -> Result<(), Error> {
+        for numbers in numbers.chunks(CHECKED_IDS_MAX) {
+            let explained = stream::iter(numbers).map(|id| self.explained(&self.entries[id]));
+            let alerts: Vec<_> = explained.buffered(REASONS_AT_ONCE).try_collect().await?;
+            self.send("alert", numbers.iter().map(|id| self.entries[id].opened).zip(&alerts)).await?;
+            numbers.iter().for_each(|&id| _ = self.entries.entry(id).and_modify(|entry| entry.stage = Stage::Open));
+            self.keep(numbers).await?;
+        }
+        Ok(())
+    }
+
+    /// An alert matters more than its reasons, so it goes without any that the cluster refuses.
+    async fn explained(&self, entry: &Entry) -> Result<Alert, Error> {
+        let mut alert = entry.alert.clone();
+        if self.feed.has_reasons {
+            let id = number_of(&alert);
+            match persist(|| self.client.reasons(id, None, CONTACTS_OF_A_REASON, Wanted::LATEST)).await {
+                Ok(Stamped { superstep, value, .. }) => {
+                    alert.insert("reasons".into(), serde_json::json!(value.map(|it| it.reasons).unwrap_or_default()));
+                    alert.insert("reasons_superstep".into(), superstep.into());
+                }
+                Err(error) => tracing::warn!("an alert goes without its reasons: {error}"),
+            }
+        }
+        Ok(alert)
+    }
+
+    /// Carries out the reviews up to a superstep. A closing is sent before it is kept, since its repeat does no harm.
+    async fn close(
+        &mut self,
+        reviews: &mut VecDeque<Stamped<Standings<Alert>>>,
+        through: Superstep,
+        cluster: Option<ClusterId>,
+        subject: &Subject,
+    ) -> Result<(), Error> {
+        while let Some(Stamped { superstep, cutoff, value }) = reviews.pop_front_if(|it| it.superstep <= through) {
+            let (moment, mut closings, mut changed) =
+                (Moment { cluster, superstep, cutoff, time: value.time }, Vec::new(), Vec::new());
+            for standing in &value.numbers {
+                let id = number_of(&standing.subscriber);
+                let Some(entry) = self.entries.get_mut(&id) else { continue };
+                let before = entry.clone();
+                if let Some(why) = entry.review(standing, value.time) {
+                    closings.push(entry.closing_alert(standing, why, subject.threshold_column.as_deref()));
+                    match why {
+                        Closing::Mark if standing.matches && !standing.until => entry.stage = Stage::Settled,
+                        _ => drop(self.entries.remove(&id)),
+                    }
+                    changed.push(id);
+                } else if !standing.matches && *entry != before {
+                    // While it matches, its calls decide nothing, and a feed that has lost them only closes later.
+                    changed.push(id);
+                }
+            }
+            self.send("alert", closings.iter().map(|alert| (moment, alert))).await?;
+            self.keep(&changed).await?;
+        }
+        Ok(())
+    }
+
+    /// There are none if the cluster has been restored meanwhile.
+    async fn standings(
+        &self,
+        numbers: &[VertexId],
+        subject: &Subject,
+    ) -> Result<Vec<Stamped<Standings<Alert>>>, Error> {
+        let mut all = Vec::new();
+        for numbers in numbers.chunks(CHECKED_IDS_MAX) {
+            match persist(|| self.client.check_rule(&subject.conditions, numbers, Wanted::LATEST)).await {
+                Err(tidewater_client::Error::OtherCluster { .. }) => return Ok(Vec::new()),
+                standings => all.push(standings?),
+            }
+        }
+        Ok(all)
+    }
+
+    async fn keep(&self, numbers: &[VertexId]) -> Result<(), Error> {
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        self.outlet.keep_entries(&Vec::from_iter(numbers.iter().map(|id| (*id, self.entries.get(id))))).await
+    }
+
+    async fn send(&self, r#type: &str, alerts: impl Iterator<Item = (Moment, &Alert)>) -> Result<(), Error> {
+        let record = |(Moment { cluster, superstep, cutoff, time }, alert): (Moment, &Alert)| {
+            let record = Crossing { r#type, superstep, cutoff, time, alert };
+            Record { number: Some(number_of(alert)), text: self.text(record, cluster) }
+        };
+        let records = Vec::from_iter(alerts.map(record));
+        self.outlet.send(&records).await?;
+        self.figures.alerts.inc_by(records.len() as u64);
+        Ok(())
+    }
+
+    async fn tell_gap(&self, gap: &AlertEvent<Alert>, cluster: Option<ClusterId>) -> Result<(), Error> {
+        self.outlet.send(&[Record { number: None, text: self.text(gap, cluster) }]).await?;
+        self.figures.alert_gaps.inc();
+        Ok(())
+    }
+
+    fn text(&self, record: impl Serialize, cluster: Option<ClusterId>) -> String {
+        json(&OfCluster { record, rule: self.feed.watched.name(), cluster })
+    }
+}
+
+impl Subject {
+    /// Whether a crossing is of a number that has begun to match.
+    fn is_rise(&self, alert: &Alert) -> bool {
+        let Some(column) = &self.threshold_column else { return alert.get("matches") == Some(&Value::Bool(true)) };
+        let level = |field: &str| alert.get(field).and_then(|it| it.as_f64().or(it.as_bool().map(f64::from)));
+        level(column).zip(level(&format!("previous_{column}"))).is_some_and(|(now, before)| now > before)
+    }
+}
+
+/// One alert, as a record of its own.
+#[derive(Serialize)]
+struct Crossing<'a> {
+    /// `alert`, or `unscored`, which no reader must take for a fall.
+    r#type: &'a str,
+    superstep: Superstep,
+    cutoff: Position,
+    time: Time,
+    #[serde(flatten)]
+    alert: &'a Alert,
+}
+
+/// Superstep numbers repeat after a restore, so every record says whose they are.
+#[derive(Serialize)]
+struct OfCluster<'a, T> {
+    #[serde(flatten)]
+    record: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rule: Option<&'a str>,
+    cluster: Option<ClusterId>,
+}

@@ -1,0 +1,31 @@
+# Rules that last
+
+## The problem
+
+An alert was a crossing, so a score near its threshold flapped: in five hours 74 of 292 numbers crossed again. A rule read one program, lived only in a feed's arguments, and could reach only Kafka.
+The score was kept from falling by constraints on its trees, which cost recall, when all that users need is that an alert is not withdrawn.
+
+## A rule on several programs
+
+| Option | Cost | Verdict |
+|---|---|---|
+| The history keeps whole records | Every call changes the counters, so each would copy the score's row too, and push the scores' changes out | Not built |
+| Workers evaluate stored rules in each superstep | Rules enter the engine, its digests and both cores | Not built |
+| **Join the programs' histories when a feed asks** | A walk back from the present rows through every later change | Chosen. A cluster without such a feed pays nothing |
+
+The walk needs each vertex's present row, which a resize moves to another home. So such a rule gets a gap at each term, and its feed catches up. A history has no changes of ids, so these alerts leave `community` out.
+
+## Closing an alert
+
+Opening is by crossings, which miss nothing. Closing could be too, but `--until` usually holds for nearly everyone, and its crossings would be of the whole graph. So the feed asks about its open alerts alone.
+As SQL, each such question would be a line in the audit file with every open number in it, each second. `POST /v1/rules/check` is counted instead.
+
+**"No call for a day" needs a time that the graph does not keep.** With a week's window an edge's time is rounded by a day, so an alert would close after one to two days.
+The check also gives a checksum of the number's count of calls and its first and last rounded times. While that stays the same it has not called, so a feed that is running knows the last call to within a review.
+
+**A mark closes an alert only if it has changed.** A flag gives a score of 1,000, so "is marked" would close a threshold's alert as it opened. The feed remembers a closed alert whose number still matches, since every catch-up would raise each flagged number again.
+
+## Where the state lies
+
+The control log has the rules, and a backup a copy. Open alerts are the feed's own: in a compacted topic beside its alerts, so that a feed to Kafka still needs no disk, or in a file for a webhook.
+An alert is kept before it is sent, and its closing is sent before it is kept. So a crash repeats a record under the same id, and never makes a second alert.
