@@ -34,7 +34,14 @@ impl Frame {
             for _ in 0..count {
                 let (from, to, length): (Rank, Rank, usize) = take(&mut rest)?;
                 let body = contents.slice_ref(rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?);
-                self.messages.push(Message { channel, from, to: to.checked_sub(1), packed_item_bytes, body });
+                self.messages.push(Message {
+                    channel,
+                    from,
+                    to: to.checked_sub(1),
+                    item_bytes: 0,
+                    packed_item_bytes,
+                    body,
+                });
             }
         }
         Ok(())

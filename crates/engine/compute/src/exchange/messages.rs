@@ -18,6 +18,8 @@ use crate::exchange::packing;
 
 /// Room for the items of most messages. Growing from nothing would take several copies for each.
 const FIRST_BUFFER_BYTES: usize = 256;
+/// Packing so many bytes takes about as long as waking a thread for them.
+const PART_BYTES: usize = 32 << 10;
 
 /// What a message is about. A number is a program's position in the settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,12 +141,24 @@ pub(super) struct Message {
     pub from: Rank,
     /// `None` for everyone.
     pub to: Option<Rank>,
+    /// The size of its items, if they have one. Only its sender knows this.
+    pub item_bytes: u8,
     /// The size of the items that have been [packed](packing) into the body, or 0 if it is as it was written.
     pub packed_item_bytes: u8,
     pub body: Bytes,
 }
 
 impl Message {
+    pub(super) fn is_to_be_packed(&self) -> bool {
+        self.item_bytes > 0 && self.to != Some(self.from)
+    }
+
+    pub(super) fn pack(&mut self) {
+        if let Some(packed) = packing::pack(&self.body, self.item_bytes) {
+            (self.packed_item_bytes, self.body) = (self.item_bytes, packed.into());
+        }
+    }
+
     pub(super) fn unpack(&mut self) -> Result<(), FormatError> {
         if self.packed_item_bytes > 0 {
             self.body = packing::unpack(&self.body, std::mem::take(&mut self.packed_item_bytes))?.into();
@@ -169,13 +183,31 @@ impl Posted {
         Self { channel: Channel::Pieces, body, ..*self }
     }
 
-    /// Packs it, unless it stays on this worker.
     pub(super) fn into_message(self, from: Rank) -> Message {
         let Self { channel, to, item_bytes, body } = self;
-        let packed = if to == Some(from) { None } else { packing::pack(&body, item_bytes) };
-        let (packed_item_bytes, body) = packed.map_or((0, body), |packed| (item_bytes, packed.into()));
-        Message { channel, from, to, packed_item_bytes, body }
+        Message { channel, from, to, item_bytes, packed_item_bytes: 0, body }
     }
+}
+
+/// Does something to each of these messages, on all lanes if they are long enough to be worth a phase.
+pub(super) fn edit_each(
+    lanes: &Lanes,
+    messages: &mut [Message],
+    is_due: impl Fn(&Message) -> bool,
+    edit: impl Fn(&mut Message) -> Result<(), FormatError> + Sync,
+) -> Result<(), FormatError> {
+    let bytes: usize = messages.iter().filter(|it| is_due(it)).map(|message| message.body.len()).sum();
+    let mut due = messages.iter_mut().filter(|it| is_due(it));
+    if lanes.count() == 1 || bytes < PART_BYTES {
+        return due.try_for_each(edit);
+    }
+    let (mut shares, mut passed) = (Vec::from_iter((0..lanes.count()).map(|_| Vec::new())), 0);
+    for message in due {
+        let lane = (passed * lanes.count() / bytes).min(lanes.count() - 1);
+        passed += message.body.len();
+        shares[lane].push(message);
+    }
+    lanes.try_each(shares, |_, share| share.into_iter().try_for_each(&edit))
 }
 
 /// A run of items being written for each worker.
@@ -250,6 +282,19 @@ impl Outbox {
         let written = buffers.by_rank.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
         let item_bytes = buffers.item_bytes.try_into().unwrap_or(0);
         self.messages.extend(written.map(|(to, body)| Posted { channel, to: Some(to), item_bytes, body: body.into() }));
+    }
+
+    /// The same for [plain items](SendBuffers::write_plain) of one type. A long buffer goes as several messages, so that
+    /// the lanes at both ends can share the work of packing it.
+    pub fn post_in_parts(&mut self, channel: Channel, buffers: SendBuffers) {
+        let first = self.messages.len();
+        self.post(channel, buffers);
+        for mut rest in self.messages.split_off(first) {
+            while rest.item_bytes > 0 && rest.body.len() > 2 * PART_BYTES {
+                self.messages.push(Posted { channel, ..rest.split_off_piece(PART_BYTES) });
+            }
+            self.messages.push(rest);
+        }
     }
 
     /// The same for each lane's buffers. They arrive in the order of the lanes.
@@ -455,7 +500,7 @@ mod tests {
         let mut numbers = 0..=u8::MAX;
         let message = |(from, items): (Rank, usize)| {
             let body = Bytes::from_iter(numbers.by_ref().take(3 * items));
-            Message { channel: Channel::Updates, from, to: None, packed_item_bytes: 0, body }
+            Message { channel: Channel::Updates, from, to: None, item_bytes: 0, packed_item_bytes: 0, body }
         };
         let messages = [(0, 1), (0, 40), (1, 2), (3, 1), (3, 17)].map(message);
         let inbox = Inbox::new(messages.to_vec(), Aggregates::default());

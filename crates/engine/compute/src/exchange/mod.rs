@@ -32,8 +32,8 @@ use self::frame::Frame;
 pub use self::in_memory::in_memory;
 use self::instalments::{Instalments, Pieces};
 pub use self::mailbox::Mailbox;
-use self::messages::Message;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
+use self::messages::{Message, edit_each};
 use crate::limits::exchange::{
     PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
 };
@@ -80,6 +80,7 @@ pub struct Peers {
     hop: Hop,
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
+    sending: Duration,
     memory: MemoryGuard,
     lanes: Lanes,
 }
@@ -100,6 +101,7 @@ impl Peers {
             hop: Hop { epoch: epoch.number, term: epoch.term.number, number: 0 },
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
+            sending: Duration::ZERO,
             memory: MemoryGuard::new(&host.runtime, None),
             lanes: host.runtime.lanes(),
         }
@@ -108,7 +110,8 @@ impl Peers {
     /// Goes on among the workers of the epoch's next term. Frames of earlier terms are dropped from then on.
     pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
         let next = Self { lanes: self.lanes.clone(), ..Self::new(&self.host, epoch, self.rank, &self.mailbox) };
-        *self = Self { bytes_sent: self.bytes_sent, waited: self.waited, memory: self.memory.clone(), ..next };
+        let Self { bytes_sent, waited, sending, .. } = *self;
+        *self = Self { bytes_sent, waited, sending, memory: self.memory.clone(), ..next };
     }
 
     /// Has every exchange fail once this worker is too far beyond so many bytes.
@@ -189,6 +192,11 @@ impl Peers {
         self.waited
     }
 
+    /// How long it has spent on the rest of its exchanges: packing, writing and reading frames, and waking others.
+    pub fn sending(&self) -> Duration {
+        self.sending
+    }
+
     /// Sends the outbox, and waits for what every worker has sent here.
     ///
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
@@ -215,6 +223,7 @@ impl Peers {
         mut shortcut: Option<&[Leg]>,
         outbox: Outbox,
     ) -> Result<Inbox, EpochError> {
+        let (began, waited_before) = (self.host.runtime.now(), self.waited);
         let mut unsent = Instalments::new(outbox, self.rank, if legs.len() > 1 { self.size() } else { 1 });
         let (mut received, mut pieces) = (Frame::default(), Pieces::default());
         let instalment_bytes_max =
@@ -225,14 +234,20 @@ impl Peers {
                 Some(shortcut) => (shortcut, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max))),
                 None => (legs, unsent.take(instalment_bytes_max)),
             };
+            let pack = |message: &mut Message| {
+                message.pack();
+                Ok(())
+            };
+            edit_each(&self.lanes, &mut frame.messages, Message::is_to_be_packed, pack)?;
             for leg in legs {
                 frame = self.travel(leg, frame).await?;
             }
-            frame.messages.iter_mut().try_for_each(Message::unpack)?;
+            edit_each(&self.lanes, &mut frame.messages, |it| it.packed_item_bytes > 0, Message::unpack)?;
             pieces.join(&mut frame);
             let is_last = Instalments::is_last(&frame);
             received.merge(frame);
             if is_last {
+                self.sending += (self.host.runtime.now() - began).saturating_sub(self.waited - waited_before);
                 return Ok(Inbox::new(received.messages, received.sums));
             }
         }
@@ -394,6 +409,21 @@ mod tests {
             Ok(peers.bytes_sent(Traffic::Updates))
         });
         assert_eq!(outcome.unwrap()[..4], [70, 10, 2 * SHORTCUT_BYTES_MAX as u64, 10]);
+    }
+
+    #[test]
+    fn long_buffers_arrive_whole_and_in_order_between_workers_with_any_numbers_of_lanes() {
+        let items = |from: Rank| (0..50_000).map(move |index| (index * 7 + from as u64).to_le_bytes());
+        let outcome = in_memory(3, Settings::default(), async |peers| {
+            let (lanes, mut buffers) = (Lanes::shuffled([1, 3, 32][peers.rank()], 1), SendBuffers::default());
+            let (mut peers, mut outbox) = (peers.with_lanes(lanes), Outbox::default());
+            (0..3).for_each(|to| items(peers.rank()).for_each(|item| buffers.write_plain(to, &item)));
+            outbox.post_in_parts(Channel::Updates, buffers);
+            let inbox = peers.exchange(outbox).await?;
+            assert!(inbox.plain_batches::<[u8; 8]>(Channel::Updates)?.flatten().eq((0..3).flat_map(items)));
+            Ok(inbox.messages(Channel::Updates).count() > 30 && peers.bytes_sent(Traffic::Updates) < 200_000)
+        });
+        assert_eq!(outcome.unwrap(), [true; 3]);
     }
 
     #[test]
