@@ -22,9 +22,11 @@ def main(folder: Path, report_path: Path) -> None:
     leader = max(logs, key=lambda text: text.count("logged: "))
     links: dict[str, list[float]] = defaultdict(list)
     for time, line in re.findall(r"^(\S+Z) (.*)$", leader, re.MULTILINE):
-        if 0 <= datetime.fromisoformat(time).timestamp() - report["began_s"] <= report["duration_s"]:
+        if 0 <= datetime.fromisoformat(time).timestamp() - report["began_s"] <= report["duration_s"] and "slow" not in line:
             for name, number, unit in re.findall(r'\("([a-z ]+)", ([0-9.]+)(\w+)\)', line):
                 links[name].append(float(number) * MILLISECONDS[unit])
+            for name, micros in re.findall(r"(\w+)=(\d+)/\d+/\d+", line):
+                links[name].append(int(micros) / 1e3)
     print(f"{'':20} median   mean    max")
     for name, times in links.items():
         print(f"{name:20} {statistics.median(times):6.1f} {statistics.mean(times):6.1f} {max(times):6.1f}")

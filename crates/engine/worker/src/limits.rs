@@ -79,6 +79,8 @@ pub(crate) mod leader_cadence {
     /// That fixed cost grows with the number of workers, and so do both the wait and the batch that ends it early.
     pub(crate) const INTERVAL_PER_WORKER: Duration = Duration::from_micros(4_500);
     pub(crate) const INTERVAL_MAX: Duration = Duration::from_millis(72);
+    /// However many updates there are. Whatever a quicker superstep saves would otherwise be spent on more of them.
+    pub(crate) const INTERVAL_MIN: Duration = Duration::from_millis(20);
 }
 
 pub(crate) mod leader_catch_up {
@@ -142,6 +144,17 @@ pub(crate) mod leader_pacing {
     /// The first placement moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
     /// So moves alone call for one only when they stop, or have gone on for this long.
     pub(crate) const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
+}
+
+pub(crate) mod leader_portion {
+    use super::Duration;
+
+    /// About how long a superstep takes during a backlog.
+    pub(crate) const TIME: Duration = Duration::from_millis(250);
+    /// What a superstep cost is forgotten after this long, so that one which stalled misleads no longer.
+    pub(crate) const MEMORY: Duration = Duration::from_secs(60);
+    /// A portion may always have one part in so many of the backlog from which on there may be a full run.
+    pub(crate) const PARTS_OF_FULL_RUN_MAX: u64 = 5;
 }
 
 pub(crate) mod leader_read_ahead {

@@ -34,7 +34,7 @@ use crate::kept_graph::KeptGraph;
 use crate::leader::{Leader, Placing, Purpose, SavedSequencer, SuperstepPlan};
 use crate::recovery::{Recovered, recover};
 use crate::report::{Reporter, loads_by_rank, summarise};
-use crate::timing::{Pace, PhaseTimer};
+use crate::timing::{Pace, PhaseTimer, SuperstepTimer};
 use crate::waves::Waves;
 
 /// How many workers have taken so long over a superstep that no migration step should follow it.
@@ -157,7 +157,7 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let idling = self.core.idle().map_ok(|never| match never {});
         let first = race(idling, self.waves.next(self.peers, &mut self.leader)).await?;
-        let mut timer = PhaseTimer::start(&self.worker.host.runtime);
+        let mut timer = SuperstepTimer::start(self.peers);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
 
@@ -172,14 +172,14 @@ impl<'a> Driver<'a> {
             self.stop_recording();
             self.forget_results()?;
         }
-        timer.end("apply");
+        timer.end("apply", self.peers);
         if plan.has_import {
             self.core.order_import(self.peers).await?;
-            timer.end("order");
+            timer.end("order", self.peers);
         }
 
         let results = if plan.has_news { self.core.compute(self.peers).await? } else { Vec::new() };
-        timer.end("compute");
+        timer.end("compute", self.peers);
 
         let created = self.core.created_count();
         self.peers.memory().ensure_room_for_step(created, 0)?;
@@ -187,7 +187,7 @@ impl<'a> Driver<'a> {
         if let Some(leader) = &mut self.leader {
             leader.await_completion().await?;
             self.completing.iter().for_each(|previous| self.publisher.announce(previous));
-            timer.end("await previous");
+            timer.end("await previous", self.peers);
         }
         let inbox = self.commit(&plan, results, overdue).await?;
         // The leader has joined that exchange, so the last superstep is complete.
@@ -199,7 +199,7 @@ impl<'a> Driver<'a> {
         let (unconverged, is_settled) = (self.core.unconverged(), self.core.is_placement_settled());
         let summary = Arc::new(summarise(self.peers, &plan, &inbox, unconverged, is_settled, timer.elapsed())?);
         self.core.absorb_reports(self.peers, &summary, &inbox)?;
-        timer.end("commit");
+        timer.end("commit", self.peers);
 
         // A full run's rows are in the table already.
         self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
@@ -207,16 +207,16 @@ impl<'a> Driver<'a> {
         if let Some((inspect, core)) = self.worker.config.piece_inspector.as_ref().zip(self.core.as_paged()) {
             inspect(self.peers, plan.superstep, core.partition(), core.protector());
         }
-        timer.end("publish");
+        timer.end("publish", self.peers);
 
         // Adopting a compacted copy cannot be undone, so it comes straight after the superstep has been settled.
         self.core.tidy().await?;
-        timer.end("compact");
+        timer.end("compact", self.peers);
 
         self.migrate(&plan, &summary).await?;
-        timer.end("migrate");
+        timer.end("migrate", self.peers);
 
-        timer.log(&plan);
+        timer.log(&plan, self.peers.rank());
         self.worker.status.note_pace(Pace::end);
         self.worker.status.note_importing(false);
         self.worker.status.note_superstep(&summary, self.core.counts().owned_slots);

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tidewater_compute::exchange::Peers;
 use tidewater_host::Runtime;
-use tidewater_model::Superstep;
+use tidewater_model::{Rank, Superstep};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::Traffic;
 
@@ -50,14 +51,42 @@ impl PhaseTimer {
     pub(crate) fn log_record(&self) {
         tracing::debug!("logged: {:.1?}", self.phases);
     }
+}
 
-    pub(crate) fn log(&self, plan: &SuperstepPlan) {
-        let (superstep, barrier, phases) = (plan.superstep, plan.barrier, &self.phases);
+/// A [`PhaseTimer`] that also tells how much of each phase went to its exchanges.
+pub(crate) struct SuperstepTimer {
+    timer: PhaseTimer,
+    /// How long this worker had been waiting and sending, at the start and after each phase.
+    exchanging: Vec<[Duration; 2]>,
+}
+
+impl SuperstepTimer {
+    pub(crate) fn start(peers: &Peers) -> Self {
+        Self { timer: PhaseTimer::start(&peers.host().runtime), exchanging: vec![[peers.waited(), peers.sending()]] }
+    }
+
+    pub(crate) fn end(&mut self, phase: &'static str, peers: &Peers) {
+        self.timer.end(phase);
+        self.exchanging.push([peers.waited(), peers.sending()]);
+    }
+
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.timer.elapsed()
+    }
+
+    /// At the debug level each phase is `NAME=WALL/WAITING/SENDING`, in microseconds, for `benchmarks/machine/timeline.py`.
+    pub(crate) fn log(&self, plan: &SuperstepPlan, rank: Rank) {
+        let SuperstepPlan { superstep, cutoff, updates, barrier, .. } = *plan;
+        let phases = &self.timer.phases;
         if self.elapsed() > SLOW {
             tracing::info!(superstep, ?barrier, "a slow superstep: {phases:.1?}");
-        } else {
-            tracing::debug!(superstep, ?barrier, "{phases:.1?}");
         }
+        let figures = phases.iter().zip(self.exchanging.array_windows()).map(|((name, wall), [before, after])| {
+            let [waiting, sending] = [0, 1].map(|kind| (after[kind] - before[kind]).as_micros());
+            format!("{}={}/{waiting}/{sending}", name.replace(' ', "_"), wall.as_micros())
+        });
+        let has_barrier = barrier.is_some();
+        tracing::debug!(superstep, rank, updates, cutoff, has_barrier, "phases: {}", figures.format(" "));
     }
 }
 

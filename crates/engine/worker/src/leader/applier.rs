@@ -21,12 +21,14 @@ use super::conditions::SentConditions;
 use super::full_run::{FullRun, is_large_backlog};
 use super::log_end::LogEnd;
 use super::plan::{Purpose, Wave};
+use super::portion::Portions;
 use super::preview::{Preview, first_imported};
 use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
 use super::sequencer::Sequencer;
 use super::shared_cutoffs::SharedCutoffs;
 use crate::chunks::read_chunk;
 use crate::limits::leader_applier::SHORT_LOG_CHECKS_MAX;
+use crate::limits::leader_portion::PARTS_OF_FULL_RUN_MAX;
 
 /// Reads the update log, and divides it into supersteps and waves. It knows nothing of what else a superstep does.
 ///
@@ -49,6 +51,10 @@ pub(super) struct LogApplier {
     /// The records that have been sent since the last declaration.
     taken: LogRange,
     phase: Phase,
+    portions: Portions,
+    /// When the present superstep began, and how many updates its records have had so far.
+    began: Duration,
+    updates: u64,
     /// The records that the present superstep has taken and not sent yet.
     backlog: VecDeque<Logged>,
     /// Set if the present superstep is a full run.
@@ -86,6 +92,8 @@ pub(super) struct Applied {
     /// The numbers of its cutoff, among several replicas.
     pub turns: Option<Turns>,
     pub cutoff: Position,
+    /// How many its records have, repeats included.
+    pub updates: u64,
     pub log_checksum: u64,
     pub record_id: Option<RecordId>,
     pub sources: SourceFigures,
@@ -131,6 +139,9 @@ impl LogApplier {
             sequencer,
             taken: LogRange::empty(control.declared().cutoff),
             phase: Phase::Idle,
+            portions: Portions::default(),
+            began: Duration::ZERO,
+            updates: 0,
             backlog: VecDeque::new(),
             full_run: None,
             previewed: 0,
@@ -176,6 +187,11 @@ impl LogApplier {
         self.phase == Phase::Idle
     }
 
+    /// Takes note that the last superstep is over, and its migration too.
+    pub(super) fn note_idle(&mut self) {
+        self.portions.note_idle(self.host.runtime.now());
+    }
+
     /// Logs a record that changes nothing, through any outage, so that the next superstep has a new cutoff.
     pub(super) async fn move_cutoff(&mut self) -> Result<(), EpochError> {
         let payload = Record::Advance(0).encode();
@@ -208,7 +224,7 @@ impl LogApplier {
 
     /// Waits until about so many updates have been read, or as many as a wave takes.
     pub(super) async fn await_updates(&self, count: u64) {
-        self.read_ahead.wait_for_bytes(self.wave_bytes_max.min(count * UPDATE_BYTES)).await;
+        self.read_ahead.wait_for_bytes(self.wave_bytes_max.min(count.saturating_mul(UPDATE_BYTES))).await;
     }
 
     /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
@@ -245,7 +261,7 @@ impl LogApplier {
     }
 
     /// Begins a superstep with all that has been read. It is a full run if it must be, or if that is quicker for a
-    /// graph of so many edges. Any other superstep ends at the last meeting among those records.
+    /// graph of so many edges. Any other superstep takes a portion of those records, and ends at the last meeting in it.
     pub(super) fn begin(&mut self, needs_full_run: bool, edges: u64) {
         self.fill_backlog();
         let is_large = |count: &dyn Fn(&Record) -> u64| {
@@ -255,17 +271,37 @@ impl LogApplier {
         // The first count is nearly free, and spares an ordinary superstep the second.
         let is_full_run = needs_full_run || (is_large(&Record::updates) && is_large(&effective));
         self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
-        self.meeting = None;
-        let is_meeting = |logged: &Logged| logged.record == Record::Meeting && logged.position >= self.awaited.until;
-        if !is_full_run && let Some(last) = self.backlog.iter().rposition(is_meeting) {
-            self.read_ahead.put_back(self.backlog.split_off(last + 1));
+        (self.meeting, self.began, self.updates) = (None, self.host.runtime.now(), 0);
+        if !is_full_run {
+            // A replica that is behind the others must be able to leap.
+            let updates_max = if self.epoch.replicas > 1 { u64::MAX } else { self.portion() };
+            let kept = self.records_within(updates_max);
+            self.read_ahead.put_back(self.backlog.split_off(kept));
         }
+    }
+
+    fn portion(&self) -> u64 {
+        self.portions.updates_max().max(self.epoch.settings.limits.full_run_updates_min / PARTS_OF_FULL_RUN_MAX)
+    }
+
+    /// How many of the backlog's records it takes to reach so many updates, or the last meeting before that.
+    fn records_within(&self, updates_max: u64) -> usize {
+        let (may_end, mut updates) = (|logged: &Logged| logged.position >= self.awaited.until, 0);
+        let is_last = |logged: &Logged| {
+            updates += logged.record.updates();
+            updates >= updates_max && may_end(logged)
+        };
+        let count = self.backlog.iter().position(is_last).map_or(self.backlog.len(), |last| last + 1);
+        let meeting = self.backlog.range(..count).rposition(|it| it.record == Record::Meeting && may_end(it));
+        meeting.map_or(count, |meeting| meeting + 1)
     }
 
     /// Has the superstep that has just begun end at a cutoff that all replicas share. A full run gets one at its end.
     pub(super) async fn share_cutoff(&mut self, cutoffs: &mut SharedCutoffs) -> Result<(), EpochError> {
         if let (None, Some(last)) = (&self.full_run, self.backlog.back()) {
-            self.cutoff = Some(cutoffs.next(self.sequencer.position(), last.position, self.host.runtime.now()).await?);
+            let wanted = self.backlog[self.records_within(self.portion()) - 1].position;
+            let (position, now) = (self.sequencer.position(), self.host.runtime.now());
+            self.cutoff = Some(cutoffs.next(position, wanted, last.position, now).await?);
             self.trim_backlog();
         }
         Ok(())
@@ -275,7 +311,7 @@ impl LogApplier {
     pub(super) fn begin_in_place(&mut self, edges: u64) {
         assert!(self.backlog.is_empty(), "the last superstep has sent all that it took");
         self.full_run = Some(FullRun::new(edges, self.host.runtime.now()));
-        (self.phase, self.meeting) = (Phase::InPlace, None);
+        (self.phase, self.meeting, self.updates) = (Phase::InPlace, None, 0);
     }
 
     /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
@@ -321,6 +357,7 @@ impl LogApplier {
             if logged.position > self.taken.until {
                 self.taken = self.taken.and(RecordId { position: logged.position, checksum: logged.checksum });
             }
+            self.updates += logged.record.updates();
             self.sequencer.enter(&mut logged, &self.epoch.settings);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
                 let how = format!("the records up to position {} differ", logged.position);
@@ -362,7 +399,7 @@ impl LogApplier {
 
     /// Sends the fields and the notes that go with the wave that was just taken.
     pub(super) fn send_details(&mut self, outbox: &mut Outbox) {
-        outbox.post(Channel::CallRecords, std::mem::take(&mut self.call_records));
+        outbox.post_in_parts(Channel::CallRecords, std::mem::take(&mut self.call_records));
         self.mark_notes.send(outbox);
     }
 
@@ -440,10 +477,14 @@ impl LogApplier {
 
     fn applied(&mut self) -> Applied {
         self.log_end = None;
+        if self.full_run.is_none() {
+            self.portions.note_superstep(self.updates, self.began);
+        }
         let (sequencer, full_run) = (&self.sequencer, self.full_run.as_ref());
         Applied {
             turns: None,
             cutoff: sequencer.position(),
+            updates: self.updates,
             log_checksum: sequencer.log_checksum(),
             record_id: sequencer.record_id().or(self.inherited_record_id),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),

@@ -14,6 +14,7 @@ mod leap_guard;
 mod log_end;
 mod pacing;
 mod plan;
+mod portion;
 mod preview;
 mod read_ahead;
 mod replica_lag;
@@ -261,6 +262,7 @@ impl Leader {
         let began = self.now();
         if self.applier.is_idle() {
             self.cutoffs.iter_mut().for_each(|cutoffs| cutoffs.note_idle(began));
+            self.applier.note_idle();
             self.await_work().await?;
             let needs_new_cutoff = self.control.read(|state| self.scheduler.needs_new_cutoff(state));
             if needs_new_cutoff {
@@ -288,7 +290,8 @@ impl Leader {
             Some(wave) => wave,
             None => self.applied_wave(&mut updates).await?,
         };
-        let mut outbox = Outbox::of(Channel::Updates, updates);
+        let mut outbox = Outbox::default();
+        outbox.post_in_parts(Channel::Updates, updates);
         self.applier.send_details(&mut outbox);
         outbox.broadcast(Channel::Plan, &wave);
         Ok(outbox)
@@ -348,15 +351,27 @@ impl Leader {
 
     /// Whether enough updates are waiting for a superstep to begin at once.
     fn has_batch(&self) -> bool {
-        let count = if self.cadence.delay(self.now()).is_zero() { 1 } else { self.cadence.full_batch() };
+        let count = match [self.cadence.least_delay(self.now()), self.cadence.delay(self.now())].map(|it| it.is_zero())
+        {
+            [true, true] => 1,
+            [true, false] => self.cadence.full_batch(),
+            [false, _] => u64::MAX,
+        };
         self.applier.await_updates(count).now_or_never().is_some()
     }
 
-    /// Under a thin stream, lets more updates gather. A pin does not wait for that, nor does a listed cutoff.
+    /// Under a stream, lets more updates gather. A pin does not wait for that, nor does a listed cutoff or a whole wave.
     async fn await_batch(&mut self) {
         let delay = self.cadence.delay(self.now());
         if !delay.is_zero() {
-            let reason = race(self.applier.await_updates(self.cadence.full_batch()), self.requests.wait());
+            let batch = async {
+                let least_delay = self.cadence.least_delay(self.now());
+                if !least_delay.is_zero() {
+                    self.host.runtime.within(least_delay, self.applier.await_updates(u64::MAX)).await;
+                }
+                self.applier.await_updates(self.cadence.full_batch()).await;
+            };
+            let reason = race(batch, self.requests.wait());
             match &self.cutoffs {
                 Some(cutoffs) => self.host.runtime.within(delay, race(reason, cutoffs.await_listed())).await,
                 None => self.host.runtime.within(delay, reason).await,

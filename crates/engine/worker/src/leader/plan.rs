@@ -44,6 +44,8 @@ pub(crate) enum Purpose {
 pub(crate) struct SuperstepPlan {
     pub superstep: Superstep,
     pub cutoff: Position,
+    /// How many the records since the last cutoff have.
+    pub updates: u64,
     /// The running checksum of the log up to there.
     pub log_checksum: u64,
     pub sources: SourceFigures,

@@ -149,6 +149,7 @@ impl Scheduler {
         let Applied {
             turns,
             cutoff,
+            updates,
             log_checksum,
             record_id,
             sources,
@@ -198,6 +199,7 @@ impl Scheduler {
         SuperstepPlan {
             superstep: self.declared.superstep,
             cutoff,
+            updates,
             log_checksum,
             sources,
             stream_time,

@@ -53,16 +53,18 @@ impl SharedCutoffs {
         drop(self.control.until(|state| (Some(state.cutoffs().newest()) > self.last).then_some(())).await);
     }
 
-    /// The cutoff for a superstep that starts after `position`, with the log read as far as `read`.
+    /// The cutoff for a superstep that starts after `position`, with the log read as far as `read`. If none is listed,
+    /// it proposes `wanted`.
     pub(super) async fn next(
         &mut self,
         position: Position,
+        wanted: Position,
         read: Position,
         now: Duration,
     ) -> Result<Position, EpochError> {
         self.began = Some(now);
         let in_turn = self.steps_in_turn();
-        self.agree(read, |cutoffs| choose(cutoffs, position, read, in_turn)).await
+        self.agree(wanted, |cutoffs| choose(cutoffs, position, read, in_turn)).await
     }
 
     /// The cutoff for a superstep that has already taken the log up to `position`, as a full run does.
