@@ -307,7 +307,7 @@ impl Cluster {
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {
             build: 0,
-            core: Default::default(),
+            core: self.world.core,
             member: member.clone(),
             coordinators: self.coordinators().into_iter().map(|number| self::address(number, 0)).collect(),
             is_spare: node.role == Role::Spare,

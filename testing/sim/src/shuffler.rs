@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidewater_graph::{Partition, Slot, SlotSet};
+use tidewater_compute::migrate::MovableGraph;
+use tidewater_graph::{Slot, SlotSet};
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
@@ -33,13 +34,13 @@ impl Shuffler {
     }
 }
 
-impl Policy<Partition> for Shuffler {
-    fn notice(&mut self, graph: &Partition, changed: &[Slot]) {
+impl<G: MovableGraph> Policy<G> for Shuffler {
+    fn notice(&mut self, graph: &G, changed: &[Slot]) {
         self.changed.take_sorted();
         for &slot in changed {
             assert!(graph.owns(slot), "a policy is told only of owned vertices");
             self.changed.insert(slot);
-            let is_hub = graph.place(slot).is_hub();
+            let is_hub = graph.is_hub(slot);
             if self.hubs.insert(graph.id(slot), is_hub) == Some(!is_hub) {
                 self.observer.count(if is_hub { "hubs promoted" } else { "hubs demoted" }, 1_u64);
             }
@@ -55,19 +56,21 @@ impl Policy<Partition> for Shuffler {
         loads.len() > 1 && self.shared_rng.u8(..5) < 3
     }
 
-    fn offer(&mut self, graph: &Partition, round: MigrationStep<'_>) -> Vec<Offer> {
+    fn offer(&mut self, graph: &G, round: MigrationStep<'_>) -> Vec<Offer> {
         let worker_count = round.loads.len();
         let percent = [0, 3, 3, 30, 100][self.shared_rng.usize(..5)];
         // Everything piling onto one worker empties the others, which makes them compact their slots.
         let target = Some(self.shared_rng.usize(..worker_count * 4)).filter(|&to| to < worker_count);
         let mut offers: Vec<Offer> = Vec::new();
-        for slot in graph.owned() {
-            let is_delicate = self.changed.contains(slot) || graph.degree(slot) > 64;
+        for slot in (0..graph.slot_count()).filter(|&slot| graph.owns(slot)) {
+            let mut degree = 0;
+            graph.for_each_neighbour(slot, |_, _| degree += 1);
+            let is_delicate = self.changed.contains(slot) || degree > 64;
             let to: Rank = target.unwrap_or_else(|| self.rng.usize(..worker_count));
             if self.rng.u8(..100) >= percent.max(30 * u8::from(is_delicate)) || to == round.rank {
                 continue;
             }
-            self.observer.count("hubs offered", graph.place(slot).is_hub());
+            self.observer.count("hubs offered", graph.is_hub(slot));
             match offers.last_mut().filter(|last| last.to == to && self.rng.bool()) {
                 Some(last) => last.vertices.push(slot),
                 None => offers.push(Offer { to, vertices: vec![slot], request: Request { load: 1, score: 0.0 } }),

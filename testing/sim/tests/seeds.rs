@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use tidewater_sim::Scenario;
+use tidewater_worker::CoreKind;
 
 /// Every seed must pass, and between them they must reach each of `reached`.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
@@ -12,7 +13,7 @@ fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
         // A campaign fills the cores that it is given, so the tests of one process take turns.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
-        scenario.campaign(0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
+        scenario.campaign(CoreKind::Paged, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
     };
     assert!(campaign.violations.is_empty(), "{campaign}\nReplay one: cargo run -p tidewater-sim -- SCENARIO --seed N");
     for what in reached {
@@ -812,5 +813,8 @@ fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
 fn a_seed_replays_exactly_in_another_process() {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_tidewater-sim"));
     let output = simulator.args(["storm", "--count", "20", "--threads", "2"]).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&output.stdout).trim_end(), Scenario::Storm.campaign(0..20, 1).to_string());
+    assert_eq!(
+        String::from_utf8_lossy(&output.stdout).trim_end(),
+        Scenario::Storm.campaign(CoreKind::Paged, 0..20, 1).to_string()
+    );
 }

@@ -1,10 +1,10 @@
-//! One program on a few workers in memory, through supersteps and moves that a test dictates. The shards, the
-//! computation, migration and publishing are the real ones. There is no leader, log or checkpoint.
+//! One program on a few workers in memory, through supersteps and moves that a test dictates. The cores,
+//! migration and publishing are the real ones. There is no leader, log or checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_graph::Partition;
+use tidewater_host::Lanes;
 use tidewater_model::{Change, Edge, Rank, VertexId};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
 use tidewater_programs::ProgramSpec;
@@ -14,11 +14,12 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary};
 use tidewater_protocol::settings::Settings;
 
-use crate::exchange::{Outbox, Peers, in_memory};
-use crate::migrate::Migrator;
+use crate::cores::{CoreKind, CoreMaker, PolicyMaker};
+use crate::exchange::{Channel, Outbox, Peers, SendBuffers, in_memory};
+use crate::migrate::MovableGraph;
 use crate::publish::Publisher;
-use crate::rounds::{Catalog, Programs};
-use crate::shard::Shard;
+use crate::rounds::Catalog;
+use crate::shard::address;
 
 /// One superstep of a rehearsal.
 #[derive(Clone, Debug, Default)]
@@ -31,15 +32,19 @@ pub struct Act {
     pub moves: BTreeMap<VertexId, Rank>,
 }
 
-/// Returns what readers would be shown after each act.
+/// Returns what readers would be shown after each act. Workers that have lanes have from two to four.
 pub fn rehearse(
+    kind: CoreKind,
     catalog: &Catalog,
     program: &ProgramSpec,
     workers: usize,
     acts: &[Act],
 ) -> Result<Vec<Results>, EpochError> {
     let settings = Settings { programs: vec![program.clone()], ..Settings::default() };
-    let mut by_worker = contain(|| in_memory(workers, settings, async |peers| play(catalog, acts, peers).await))??;
+    let moves = VecDeque::from_iter(acts.iter().map(|act| act.moves.clone()));
+    let policy: PolicyMaker = Arc::new(move |_, _| Box::new(Dictated { later: moves.clone(), now: BTreeMap::new() }));
+    let cores = CoreMaker { kind, catalog: catalog.clone(), policy: Some(policy), ..CoreMaker::default() };
+    let mut by_worker = contain(|| in_memory(workers, settings, async |peers| play(&cores, acts, peers).await))??;
     // The last worker has the ranking.
     let mut all = by_worker.pop().unwrap_or_default();
     for own in by_worker {
@@ -49,29 +54,28 @@ pub fn rehearse(
 }
 
 /// Returns the results whose home or backup this worker is.
-async fn play(catalog: &Catalog, acts: &[Act], mut peers: Peers) -> Result<Vec<Results>, EpochError> {
-    let specs = peers.epoch().settings.programs.clone();
-    let mut programs = Programs::new(catalog, &specs, peers.homes())?;
-    let mut publisher = Publisher::new(&peers, catalog.schemas(&specs)?, &Arc::default());
-    let mut shard = Shard::empty(&peers);
-    let mut arrived = Vec::new();
+async fn play(cores: &CoreMaker, acts: &[Act], peers: Peers) -> Result<Vec<Results>, EpochError> {
+    let lanes = Lanes::shuffled(2 + peers.rank() % 3, peers.rank() as u64);
+    let mut peers = peers.with_lanes(lanes);
+    let mut publisher =
+        Publisher::new(&peers, cores.catalog.schemas(&peers.epoch().settings.programs)?, &Arc::default());
+    let mut core = cores.empty(&peers)?;
+    core.forget_results(&peers)?;
     let mut shown = Vec::new();
     for (act, superstep) in acts.iter().zip(1..) {
         if act.is_full_run {
-            programs = Programs::new(catalog, &specs, peers.homes())?;
+            core.begin_full_run().await?;
+            core.forget_results(&peers)?;
             publisher.clear();
-            shard.regard_all_as_created();
         }
-        let changes = if peers.is_leader() { &act.changes[..] } else { &[] };
-        shard.apply_changes(&mut peers, changes.iter().copied().filter(has_effect)).await?;
-        let results = programs.run(&mut peers, &mut shard).await?;
-        let has_converged = programs.unconverged() == ProgramSet::default();
-        let outbox = if act.is_full_run {
-            publisher.deliver_all(&mut peers, shard.partition(), results).await.map(|()| Outbox::default())?
-        } else {
-            publisher.send(shard.partition(), &arrived, results)
-        };
-        shard.commit();
+        let (changes, mut updates) = (if peers.is_leader() { &act.changes[..] } else { &[] }, SendBuffers::default());
+        changes.iter().copied().filter(has_effect).for_each(|change| address(change, &mut updates, &peers.homes()));
+        let inbox = peers.exchange(Outbox::of(Channel::Updates, updates)).await?;
+        core.apply(&mut peers, inbox, None, 0..0).await?;
+        core.end_waves()?;
+        let results = core.compute(&mut peers).await?;
+        let has_converged = core.unconverged() == ProgramSet::default();
+        let outbox = core.commit(&mut peers, &mut publisher, results).await?;
 
         let summary = Summary { stamp: Stamp { superstep, ..Stamp::default() }, ..Summary::default() };
         let table = &publisher.stage(&Arc::new(summary), &peers.exchange(outbox).await?)?.table;
@@ -79,8 +83,7 @@ async fn play(catalog: &Catalog, acts: &[Act], mut peers: Peers) -> Result<Vec<R
         shown.push(Results { rows, ranking: table.ranking(0, usize::MAX), has_converged });
 
         let step = MigrationStep { rank: peers.rank(), loads: &[], load_allowance: 1, effort: 1.0 };
-        let mut migrator = Migrator::new(Box::new(Dictated(act.moves.clone())));
-        arrived = migrator.step(&mut peers, &mut shard, &mut programs, step).await?.arrived;
+        core.migrate(&mut peers, step).await?;
     }
     Ok(shown)
 }
@@ -90,19 +93,24 @@ fn has_effect(change: &Change) -> bool {
     !matches!(change, Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst)
 }
 
-struct Dictated(BTreeMap<VertexId, Rank>);
+/// It is asked once after each act.
+struct Dictated {
+    now: BTreeMap<VertexId, Rank>,
+    later: VecDeque<BTreeMap<VertexId, Rank>>,
+}
 
-impl Policy<Partition> for Dictated {
+impl<G: MovableGraph> Policy<G> for Dictated {
     fn wants_step(&mut self, _: &[LoadReport]) -> bool {
-        !self.0.is_empty()
+        self.now = self.later.pop_front().unwrap_or_default();
+        !self.now.is_empty()
     }
 
-    fn offer(&mut self, graph: &Partition, step: MigrationStep<'_>) -> Vec<Offer> {
+    fn offer(&mut self, graph: &G, step: MigrationStep<'_>) -> Vec<Offer> {
         let offer = |(&id, &to): (&VertexId, &Rank)| {
-            let slot = graph.index().slot(id).filter(|&slot| graph.owns(slot) && graph.exists(slot))?;
+            let slot = graph.slot_of(id).filter(|&slot| graph.owns(slot))?;
             (to != step.rank).then(|| Offer { to, vertices: vec![slot], request: Request { load: 1, score: 0.0 } })
         };
-        self.0.iter().filter_map(offer).collect()
+        self.now.iter().filter_map(offer).collect()
     }
 
     fn grant(&mut self, requests: &[Request], _: MigrationStep<'_>) -> Vec<bool> {

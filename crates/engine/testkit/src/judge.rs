@@ -4,6 +4,7 @@ use std::fmt;
 
 use itertools::Itertools;
 use tidewater_compute::Catalog;
+use tidewater_compute::cores::CoreKind;
 use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_programs::plain::{Graph, Results};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec, Row, Schema};
@@ -61,7 +62,7 @@ impl<'a> Judge<'a> {
                 },
             }
         }
-        match rehearse(self.catalog, &self.program, case.workers, &acts) {
+        match rehearse(CoreKind::Paged, self.catalog, &self.program, case.workers, &acts) {
             Err(failure) => Some(Finding::EngineFailure(failure.to_string())),
             Ok(shown) => due.iter().zip(&shown).zip(1..).find_map(|((due, shown), superstep)| {
                 self.difference(due, shown).map(|difference| Finding::Inexact(superstep, difference))
@@ -78,7 +79,7 @@ impl<'a> Judge<'a> {
         let at_once = || {
             let changes = acts.iter().flat_map(|act| act.changes.clone()).collect();
             let full_run = Act { changes, is_full_run: true, ..Act::default() };
-            rehearse(self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
+            rehearse(CoreKind::Paged, self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
         };
         match finding {
             Finding::PlainFailure(..) => "A cluster would switch it off, or if it never settles, stop making progress.",

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 use tidewater_compute::Catalog;
+use tidewater_compute::cores::CoreKind;
 use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_model::{Change, Edge, VertexId, Weights};
 use tidewater_programs::*;
@@ -73,7 +74,8 @@ fn each_is_blamed_on_its_program() {
         let catalog = Catalog::default()
             .with_converging("wcc", move |_| Ok(Cracked(Wcc, method)))
             .with_triangles("lcc", move |_| Ok(Cracked(Lcc, method)));
-        let failure = rehearse(&catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
+        let failure =
+            rehearse(CoreKind::Paged, &catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
         let cause = if method == "misfit" { Cause::Misfit } else { Cause::Panic };
         assert_eq!(failure.map(|it| (it.program, it.cause)), Some((name.into(), cause)), "{method}");
     }

@@ -66,7 +66,7 @@ impl Waves {
             }
             if let Some(plan) = wave.plan {
                 (self.fallback, self.chunks) = Default::default();
-                core.end_placed_import()?;
+                core.end_waves()?;
                 return Ok(plan);
             }
             received = self.next(peers, leader).await?;

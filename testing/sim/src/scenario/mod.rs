@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_model::hash::mix_all;
+use tidewater_worker::CoreKind;
 
 pub use self::list::Scenario;
 use crate::checks::{Verdict, consistent, judge};
@@ -30,14 +31,19 @@ const DEADLINE: Duration = Duration::from_secs(3600);
 impl Scenario {
     /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        let world = World::new(mix_all([seed, self as u64]), is_traced);
+        self.run_on(CoreKind::default(), seed, is_traced)
+    }
+
+    /// The same on either core. With lanes, each run of a worker has from one to five, which take turns in a seeded order.
+    pub fn run_on(self, core: CoreKind, seed: u64, is_traced: bool) -> Report {
+        let world = World::on(core, mix_all([seed, self as u64]), is_traced);
         world.set_deadline(DEADLINE);
         Report::of(&world, self.play(&world))
     }
 
     /// Runs many seeds, on so many threads.
-    pub fn campaign(self, seeds: Range<u64>, threads: usize) -> Campaign {
-        Campaign::run(self, seeds, threads)
+    pub fn campaign(self, core: CoreKind, seeds: Range<u64>, threads: usize) -> Campaign {
+        Campaign::run(self, core, seeds, threads)
     }
 
     async fn play(self, world: &Arc<World>) -> Verdict {

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
+use tidewater_worker::CoreKind;
 
 use self::link_faults::LinkFaults;
 pub(crate) use self::link_faults::{Condition, Effect, Parties};
@@ -45,6 +46,8 @@ const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 
 /// One simulated universe.
 pub(crate) struct World {
+    /// What every worker computes with.
+    pub core: CoreKind,
     scheduler: Scheduler,
     /// For what no fault can stop: things on the wire, and the services.
     thread: Thread,
@@ -72,8 +75,13 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(seed: u64, is_traced: bool) -> Arc<Self> {
+        Self::on(CoreKind::default(), seed, is_traced)
+    }
+
+    pub(crate) fn on(core: CoreKind, seed: u64, is_traced: bool) -> Arc<Self> {
         let scheduler = Scheduler::default();
         Arc::new(Self {
+            core,
             thread: scheduler.new_thread(),
             rng: Mutex::new(Rng::with_seed(seed)),
             link_faults: LinkFaults::default(),

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewater_host::{Address, Host, Runtime, Service};
+use tidewater_host::{Address, Host, Lanes, Runtime, Service};
+use tidewater_worker::CoreKind;
 
 use super::log::LogClient;
 use super::network::SimNetwork;
@@ -33,6 +34,7 @@ pub(crate) struct Process {
     resident_bytes: AtomicU64,
     /// How many other programs share its processor.
     rivals: AtomicU32,
+    lanes: Lanes,
 }
 
 impl Process {
@@ -46,6 +48,10 @@ impl Process {
             slept: Arc::default(),
             resident_bytes: AtomicU64::new(0),
             rivals: AtomicU32::new(0),
+            lanes: match world.core {
+                CoreKind::Paged => Lanes::in_turn(1),
+                CoreKind::Lanes => Lanes::shuffled(world.rng().usize(1..=5), world.rng().u64(..)),
+            },
         })
     }
 
@@ -148,6 +154,10 @@ impl Runtime for Process {
 
     fn resident_bytes(&self) -> u64 {
         self.resident_bytes.load(Ordering::Relaxed)
+    }
+
+    fn lanes(&self) -> Lanes {
+        self.lanes.clone()
     }
 }
 

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Counts, Journal, Partition};
+use tidewater_lanes::Store;
 use tidewater_model::{Inserts, Rank, Time};
 use tidewater_placement::partitioner::Hints;
-use tidewater_placement::{LoadReport, MigrationStep, Policy};
+use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, Policy};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Digests, PinId, ProgramSet, Summary};
 
@@ -40,7 +41,12 @@ pub enum CoreKind {
 }
 
 /// Makes a worker's placement policy, given its rank and a seed.
-pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
+pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn AnyPolicy> + Send + Sync>;
+
+/// A placement policy that suits either core.
+pub trait AnyPolicy: Policy<Partition> + Policy<Store> {}
+
+impl<P: Policy<Partition> + Policy<Store>> AnyPolicy for P {}
 
 /// What a worker makes each epoch's core from.
 #[derive(Clone, Default)]
@@ -64,6 +70,19 @@ impl CoreMaker {
         match graph {
             Loaded::Paged(graph) => Ok(Box::new(PagedCore::new(self, peers, Shard::new(peers, *graph)))),
             Loaded::Lanes(_) => Err(EpochError::Inconsistent("the core of lanes cannot run a superstep yet")),
+        }
+    }
+
+    /// A new policy for this worker. `narrow` takes the one that was given as a policy for one kind of graph.
+    pub(crate) fn policy_for<G: LocalGraph>(
+        &self,
+        peers: &Peers,
+        narrow: fn(Box<dyn AnyPolicy>) -> Box<dyn Policy<G>>,
+    ) -> Box<dyn Policy<G>> {
+        let (rank, epoch) = (peers.rank(), peers.epoch());
+        match &self.policy {
+            Some(make) => narrow(make(rank, epoch.nonce)),
+            None => epoch.settings.placement.policy(rank, epoch.nonce),
         }
     }
 }
@@ -141,8 +160,8 @@ pub trait Core: Send {
         times: Range<Time>,
     ) -> Result<(), EpochError>;
 
-    /// Ends a placed import, if one was begun.
-    fn end_placed_import(&mut self) -> Result<(), EpochError>;
+    /// Follows a superstep's last wave, and ends a placed import if one was begun.
+    fn end_waves(&mut self) -> Result<(), EpochError>;
 
     /// Whether every vertex counts as new. Applying makes it so if very many calls leave the window.
     fn is_full_run(&self) -> bool;

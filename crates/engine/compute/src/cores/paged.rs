@@ -144,11 +144,7 @@ impl PagedCore {
 }
 
 fn policy(maker: &CoreMaker, peers: &Peers) -> Box<dyn Policy<Partition>> {
-    let (rank, epoch) = (peers.rank(), peers.epoch());
-    match &maker.policy {
-        Some(make) => make(rank, epoch.nonce),
-        None => epoch.settings.placement.policy(rank, epoch.nonce),
-    }
+    maker.policy_for(peers, |policy| policy)
 }
 
 impl Saveable for Shard {
@@ -225,7 +221,7 @@ impl Core for PagedCore {
         self.shard.apply(peers, inbox, rows, times).await
     }
 
-    fn end_placed_import(&mut self) -> Result<(), EpochError> {
+    fn end_waves(&mut self) -> Result<(), EpochError> {
         self.shard.end_placed_import()
     }
 

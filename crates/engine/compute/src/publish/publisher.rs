@@ -125,7 +125,14 @@ impl Publisher {
     /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
     /// that have migrated here since the last superstep. The partition's changes must not have been committed yet.
     pub fn send(&self, partition: &Partition, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
-        let mut outbox = Outbox::of(Channel::Owners, self.ownership_changes(partition, arrived));
+        self.address(vec![self.ownership_changes(partition, arrived)], results)
+    }
+
+    /// The same for any core. `owners` have, for each home, an id and whether it exists, for the vertices that this worker
+    /// has gained or that have vanished here.
+    pub fn address(&self, owners: Vec<SendBuffers>, results: Vec<Publication>) -> Outbox {
+        let mut outbox = Outbox::default();
+        outbox.post_all(Channel::Owners, owners);
         let ranking_home = self.table.layout().epoch.ranking_home();
         for (Publication { rows, ranks }, number) in results.into_iter().zip(0..) {
             let mut ranking = SendBuffers::default();
@@ -144,15 +151,26 @@ impl Publisher {
         &mut self,
         peers: &mut Peers,
         partition: &Partition,
+        results: Vec<Publication>,
+    ) -> Result<(), EpochError> {
+        self.deliver(peers, vec![self.ownership_changes(partition, &[])], partition.counts().vertices, results).await
+    }
+
+    /// The same for any core, with the `owners` that [`Publisher::address`] takes.
+    pub async fn deliver(
+        &mut self,
+        peers: &mut Peers,
+        owners: Vec<SendBuffers>,
+        own_vertices: u64,
         mut results: Vec<Publication>,
     ) -> Result<(), EpochError> {
         let mut rows = Vec::from_iter(results.iter_mut().map(|publication| std::mem::take(&mut publication.rows)));
-        let mut outbox = self.send(partition, &[], results);
-        outbox.add(Rows(partition.counts().vertices));
+        let mut outbox = self.address(owners, results);
+        outbox.add(Rows(own_vertices));
         let inbox = peers.exchange_in_bulk(outbox).await?;
         let Rows(vertices) = inbox.sum();
         // The sum comes from peers, so this worker's own share bounds what it allocates for it.
-        self.table.reserve(vertices.min(2 * partition.counts().vertices * peers.worker_count() as u64));
+        self.table.reserve(vertices.min(2 * own_vertices * peers.worker_count() as u64));
         self.table.absorb_some(&inbox)?;
         drop(inbox);
 
