@@ -22,6 +22,7 @@ pub use self::paged::PagedCore;
 pub use self::saving::{Base, Encoded, Loaded, Replaying, Shape};
 use crate::Catalog;
 use crate::exchange::{Inbox, Outbox, Peers};
+use crate::lanes::LanesCore;
 use crate::migrate::{LastPlan, Migration, Moves};
 use crate::publish::{Pins, Published, Publisher};
 use crate::rounds::Publication;
@@ -35,7 +36,7 @@ pub enum CoreKind {
     #[default]
     Paged,
     /// Several threads, on [lanes](crate::lanes) that are edited in place. It takes less CPU and memory. It is not the
-    /// default, since a lost worker ends its epoch and it runs only programs with fixed rounds. Choose it for a few large
+    /// default, since a lost worker ends its epoch. Choose it for a few large
     /// workers in two replicas. `journal/lanes-threads.md` has the figures.
     Lanes,
 }
@@ -69,7 +70,7 @@ impl CoreMaker {
     pub fn open(&self, peers: &Peers, graph: Loaded) -> Result<Box<dyn Core>, EpochError> {
         match graph {
             Loaded::Paged(graph) => Ok(Box::new(PagedCore::new(self, peers, Shard::new(peers, *graph)))),
-            Loaded::Lanes(_) => Err(EpochError::Inconsistent("the core of lanes cannot run a superstep yet")),
+            Loaded::Lanes(store) => Ok(Box::new(LanesCore::new(self, peers, store))),
         }
     }
 
