@@ -32,6 +32,11 @@ pub(crate) mod migrate_rebuild {
     pub(crate) const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 }
 
+pub(crate) mod planning {
+    /// Each sends every other a message in each exchange, so workers do not use more lanes than bring them to this many.
+    pub(crate) const PARTITIONERS_MAX: usize = 256;
+}
+
 pub(crate) mod publish_history {
     /// A search ends its run after about this many operations, so that a long rule is answered in time.
     pub(crate) const SEARCH_WORK_MAX: usize = 1 << 24;

@@ -3,14 +3,22 @@
 //! It plans for a first import before that is loaded, and for a graph that is far from placed while supersteps go on.
 //! A plan is only a hint. No answer depends on it, and none of it is stored.
 
+use std::ops::ControlFlow;
+
 use bytemuck::{Pod, Zeroable};
+use tidewater_host::Lanes;
+use tidewater_model::format::take;
 use tidewater_model::{Change, Edge, VertexId};
-use tidewater_placement::partitioner::{Batching, Hints, Mail, Messages, Partitioner, Stop, Task};
+use tidewater_placement::partitioner::{Batching, Hints, Mail, Malformed, Messages, Partitioner, Stop, Task, share_of};
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::ARC_BYTES;
 
 use crate::directory::RoutedUpdate;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::limits::planning::PARTITIONERS_MAX;
+
+const MISFIT: EpochError = EpochError::Inconsistent("a peer's part of a plan does not fit");
 
 /// One worker's share of the edges that a plan is to be made for.
 ///
@@ -30,7 +38,13 @@ use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 /// assert!((0..240).filter(|&id| owner(id) == owner(id / 3 * 3)).count() > 220);
 /// # Ok::<(), tidewater_protocol::error::EpochError>(())
 /// ```
-pub struct Edges(Partitioner);
+pub struct Edges {
+    /// One for each lane of the worker that has the fewest. Until that is known, there is one that has seen nothing.
+    shares: Vec<Partitioner>,
+    are_shares_agreed: bool,
+    size_max: u64,
+    batching: Batching,
+}
 
 impl Edges {
     /// For a plan that is made between supersteps. It ignores the edges for which the worker has no memory.
@@ -45,7 +59,8 @@ impl Edges {
 
     fn with_batching(peers: &Peers, batching: Batching) -> Self {
         let size_max = peers.memory().room_bytes().map_or(u64::MAX, |bytes| bytes / ARC_BYTES);
-        Self(Partitioner::new(peers.position(), peers.worker_count(), size_max, batching))
+        let shares = vec![Partitioner::new(peers.position(), peers.worker_count(), size_max, batching)];
+        Self { shares, are_shares_agreed: false, size_max, batching }
     }
 
     /// Takes in every worker's edges, as pairs of caller and callee.
@@ -54,9 +69,31 @@ impl Edges {
         peers: &mut Peers,
         edges: impl IntoIterator<Item = (VertexId, VertexId)>,
     ) -> Result<(), EpochError> {
-        let homes = peers.homes();
-        let epoch = peers.epoch().clone();
-        Work::new(self.0.add_edges(edges, move |id| epoch.position(homes.of(id)))).finish(peers).await
+        let edges = Vec::from_iter(edges);
+        if !std::mem::replace(&mut self.are_shares_agreed, true) {
+            self.agree_on_shares(peers).await?;
+        }
+        let (count, workers) = (self.shares.len(), peers.worker_count());
+        let tasks = each_share(peers.lanes(), &mut self.shares, |share, partitioner| {
+            let (homes, epoch) = (peers.homes(), peers.epoch().clone());
+            let home = move |id| share_of(id, count) * workers + epoch.position(homes.of(id));
+            let own = &edges[edges.len() * share / count..edges.len() * (share + 1) / count];
+            partitioner.add_edges(own.iter().copied(), home)
+        });
+        drop(edges);
+        Work::new(tasks, |(), ()| ()).finish(peers).await
+    }
+
+    async fn agree_on_shares(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
+        let (workers, mut outbox) = (peers.worker_count(), Outbox::default());
+        let own = peers.lanes().count().min(PARTITIONERS_MAX.div_ceil(workers));
+        outbox.propose_least(0, own as u32);
+        let count = (peers.exchange_by_leader(outbox).await?.least(0).unwrap_or(1) as usize).clamp(1, own);
+        let size_max = self.size_max / count as u64;
+        let share =
+            |share| Partitioner::for_share((peers.position(), workers), (share, count), size_max, self.batching);
+        self.shares = (0..count).map(share).collect();
+        Ok(())
     }
 
     /// The same, for the inserts among the updates in `inbox`, and for imported `rows`.
@@ -75,14 +112,27 @@ impl Edges {
 
     /// The work of dividing the vertices into one part for each worker.
     pub fn plan(self) -> Work<'static, Hints> {
-        Work::new(self.0.finish())
+        Work::new(self.shares.into_iter().map(Partitioner::finish).collect(), Hints::join)
     }
+}
+
+/// Runs a job for each share, on a lane of its own.
+fn each_share<I: Send, O: Send>(
+    lanes: &Lanes,
+    shares: impl IntoIterator<Item = I>,
+    job: impl Fn(usize, I) -> O + Sync,
+) -> Vec<O> {
+    let items = shares.into_iter().map(Some).chain(std::iter::repeat_with(|| None)).take(lanes.count());
+    lanes.map(items, |lane, item| Some(job(lane, item?))).into_iter().flatten().collect()
 }
 
 /// One of the partitioner's tasks, which all workers are carrying out together.
 pub struct Work<'a, T> {
-    task: Task<'a, T>,
-    received: Messages,
+    /// One for each share.
+    tasks: Vec<Task<'a, T>>,
+    join: fn(T, T) -> T,
+    /// What the last exchange brought.
+    received: Option<Inbox>,
 }
 
 /// How many workers want to break off after an exchange.
@@ -94,9 +144,9 @@ impl Aggregate for Breaks {
     const TAG: [u8; 4] = *b"brks";
 }
 
-impl<'a, T> Work<'a, T> {
-    fn new(task: Task<'a, T>) -> Self {
-        Self { task, received: Messages::new() }
+impl<'a, T: Send> Work<'a, T> {
+    fn new(tasks: Vec<Task<'a, T>>, join: fn(T, T) -> T) -> Self {
+        Self { tasks, join, received: None }
     }
 
     /// Does all of it.
@@ -111,27 +161,76 @@ impl<'a, T> Work<'a, T> {
         is_late: impl Fn() -> bool,
     ) -> Result<Option<T>, EpochError> {
         loop {
-            let stop = self.task.resume(std::mem::take(&mut self.received));
-            let Mail { messages, item_bytes } =
-                match stop.map_err(|_| EpochError::Inconsistent("a peer's part of a plan does not fit"))? {
-                    Stop::Done(result) => return Ok(Some(result)),
-                    Stop::Exchange(mail) => mail,
-                };
-            let mut buffers = SendBuffers::default().with_item_bytes(item_bytes);
-            // The partitioner numbers the workers by their positions.
-            peers.epoch().ranks().zip(messages).for_each(|(rank, message)| *buffers.to(rank) = message);
-            let mut outbox = Outbox::of(Channel::Partitioning, buffers);
-            outbox.add(Breaks(is_late().into()));
-            let inbox = peers.exchange_in_bulk(outbox).await?;
-            self.received = vec![Vec::new(); peers.worker_count()];
-            for (from, body) in inbox.messages(Channel::Partitioning) {
-                self.received[peers.epoch().position(from)] = body.to_vec();
+            let (count, inbox) = (self.tasks.len(), self.received.take());
+            let received = each_share(peers.lanes(), 0..count, |share, _| {
+                inbox.as_ref().map_or(Ok(Messages::new()), |inbox| receive(inbox, peers.epoch(), (share, count)))
+            });
+            drop(inbox);
+            let stops = each_share(peers.lanes(), self.tasks.iter_mut().zip(received), |_, (task, received)| {
+                Ok(match task.resume(received?)? {
+                    Stop::Done(result) => ControlFlow::Break(result),
+                    Stop::Exchange(mail) => ControlFlow::Continue(address(mail, peers.epoch())),
+                })
+            });
+            let (mut outbox, mut results) = (Outbox::default(), Vec::new());
+            for stop in stops {
+                match stop.map_err(|Malformed| MISFIT)? {
+                    ControlFlow::Break(result) => results.push(result),
+                    ControlFlow::Continue([bodies, lengths]) => {
+                        outbox.post(Channel::Partitioning, bodies);
+                        outbox.post(Channel::PartitioningLengths, lengths);
+                    }
+                }
             }
-            if inbox.sum::<Breaks>().0 > 0 {
+            match results.len() {
+                0 => {}
+                done if done == count => return Ok(results.into_iter().reduce(self.join)),
+                _ => return Err(MISFIT),
+            }
+            outbox.add(Breaks(is_late().into()));
+            if self.received.insert(peers.exchange_in_bulk(outbox).await?).sum::<Breaks>().0 > 0 {
                 return Ok(None);
             }
         }
     }
+}
+
+/// One share's messages for each worker, end to end, and their lengths unless there is one share.
+fn address(Mail { messages, item_bytes }: Mail, epoch: &Epoch) -> [SendBuffers; 2] {
+    let (mut bodies, mut lengths) = (SendBuffers::default().with_item_bytes(item_bytes), SendBuffers::default());
+    // The partitioner numbers the workers by their positions.
+    let (ranks, has_shares) = (Vec::from_iter(epoch.ranks()), messages.len() > epoch.members.len());
+    for (&rank, message) in ranks.iter().cycle().zip(messages) {
+        if has_shares {
+            lengths.write(rank, &message.len());
+        }
+        match bodies.to(rank) {
+            body if body.is_empty() => *body = message,
+            body => body.extend_from_slice(&message),
+        }
+    }
+    [bodies, lengths]
+}
+
+/// What every share of every worker has [addressed](address) to one of the shares here.
+fn receive(inbox: &Inbox, epoch: &Epoch, (share, shares): (usize, usize)) -> Result<Messages, Malformed> {
+    let workers = epoch.members.len();
+    let (mut received, mut bodies) = (vec![Vec::new(); shares * workers], inbox.messages(Channel::Partitioning));
+    if shares == 1 {
+        bodies.for_each(|(from, body)| received[epoch.position(from)] = body.to_vec());
+        return Ok(received);
+    }
+    for (number, (from, mut rest)) in inbox.messages(Channel::PartitioningLengths).enumerate() {
+        let lengths =
+            (0..shares).map(|_| take::<usize>(&mut rest).or(Err(Malformed))).collect::<Result<Vec<_>, _>>()?;
+        if lengths.iter().any(|&length| length > 0) {
+            let (_, body) = bodies.next().filter(|&(sender, _)| sender == from).ok_or(Malformed)?;
+            let start = lengths[..share].iter().copied().fold(0, usize::saturating_add);
+            let message = body.get(start..).and_then(|rest| rest.get(..lengths[share])).ok_or(Malformed)?;
+            received[number % shares * workers + epoch.position(from)] = message.to_vec();
+        }
+    }
+    Ok(received)
 }
 
 #[cfg(test)]
@@ -153,7 +252,15 @@ pub(crate) mod tests {
 
     /// The share of the edges that are cut, and the fullest part's load over the mean.
     fn quality(edges: &[(VertexId, VertexId)]) -> (f64, f64) {
-        let hints = in_memory(WORKERS, Settings::default(), async |mut peers| {
+        let [alone, in_lanes] = [1, 3].map(|lanes| quality_on(lanes, edges));
+        (alone.0.max(in_lanes.0), alone.1.max(in_lanes.1))
+    }
+
+    /// The same where the first worker has so many lanes, and each other has one more than the last.
+    fn quality_on(lanes: usize, edges: &[(VertexId, VertexId)]) -> (f64, f64) {
+        let hints = in_memory(WORKERS, Settings::default(), async |peers| {
+            let lanes = Lanes::shuffled(lanes + peers.rank(), 1);
+            let mut peers = peers.with_lanes(lanes);
             let mut added = Edges::new(&peers);
             for wave in edges.chunks(10_000) {
                 let share = wave.iter().copied().skip(peers.rank()).step_by(WORKERS);
@@ -276,12 +383,12 @@ pub(crate) mod tests {
         let arcs = in_memory(1, Settings::default(), async |mut peers| {
             let mut arcs = Vec::new();
             for (limit, people) in [(u64::MAX, 100), (1_000, u64::MAX)] {
-                let mut added = Edges(Partitioner::new(0, 1, limit, Batching::Small));
+                let mut added = Edges { size_max: limit, ..Edges::new(&peers) };
                 for wave in 0..1_000 {
                     let edges = (100 * wave..100 * wave + 100).map(|id| (id % people, id % people + 1));
                     added.add(&mut peers, edges).await?;
                 }
-                arcs.push(added.0.size());
+                arcs.push(added.shares[0].size());
                 added.plan().finish(&mut peers).await?;
             }
             Ok(arcs)

@@ -10,12 +10,13 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Place;
 use tidewater_model::format::FormatError;
 use tidewater_model::{CallRecord, Change, Edge, Inserts, VertexId};
+use tidewater_placement::partitioner::share_of;
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
+use super::Directory;
 use super::call_records::send_call_record;
 use super::routed::{PackedPlace, RoutedUpdate};
-use super::{Directory, part_of};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::sorting::{Sorter, ahead};
 
@@ -123,7 +124,7 @@ impl Directory {
 
     fn answer<Q: Question>(&mut self, inbox: &Inbox) -> Result<Outbox, EpochError> {
         let Self { lanes, parts, .. } = self;
-        let part_for = |question: &Q| part_of(question.id(), lanes.count());
+        let part_for = |question: &Q| share_of(question.id(), lanes.count());
         let mut sorter = Sorter::new(lanes);
         let questions = sorter.sort(inbox, Channel::Imported, part_for)?;
         let places = lanes.map(parts, |lane, part| {

@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 use tidewater_graph::{CannotUndo, Place, UndoStep, VertexRef};
 use tidewater_host::{Lanes, Post};
-use tidewater_model::hash::{below, mix_all};
+use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
-use tidewater_placement::partitioner::Hints;
+use tidewater_placement::partitioner::{Hints, share_of};
 use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::WorkerReport;
@@ -71,12 +71,6 @@ impl Members {
     }
 }
 
-/// The part that has an id. Any even spread would do.
-#[inline]
-fn part_of(id: VertexId, parts: usize) -> usize {
-    below(id.wrapping_mul(0x9E37_79B9_7F4A_7C15), parts)
-}
-
 impl Directory {
     pub(crate) fn new(epoch: &Epoch, rank: Rank, lanes: &Lanes) -> Self {
         Self {
@@ -116,11 +110,11 @@ impl Directory {
     }
 
     pub(crate) fn find(&self, id: VertexId) -> Option<Place> {
-        self.parts[part_of(id, self.parts.len())].find(id)
+        self.parts[share_of(id, self.parts.len())].find(id)
     }
 
     pub(crate) fn prefetch(&self, ids: impl Iterator<Item = VertexId>) {
-        ids.for_each(|id| self.parts[part_of(id, self.parts.len())].prefetch(id));
+        ids.for_each(|id| self.parts[share_of(id, self.parts.len())].prefetch(id));
     }
 
     /// Makes room for about so many vertices.
@@ -161,12 +155,12 @@ impl Directory {
             for item in inbox.shared_items::<VertexRef>(channel, lanes, lane) {
                 let (_, vertex) = item?;
                 if homes.of(vertex.id) == *rank {
-                    placed.send(part_of(vertex.id, lanes.count()), vertex);
+                    placed.send(share_of(vertex.id, lanes.count()), vertex);
                 }
             }
             for item in inbox.shared_items::<VertexId>(Channel::Vanished, lanes, lane) {
                 let (_, id) = item?;
-                vanished.send(part_of(id, lanes.count()), id);
+                vanished.send(share_of(id, lanes.count()), id);
             }
             Ok::<_, EpochError>(())
         })?;

@@ -7,10 +7,11 @@
 use tidewater_graph::Place;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Inserts, MarkNote, VertexId};
+use tidewater_placement::partitioner::share_of;
 use tidewater_protocol::error::EpochError;
 
 use super::part::Part;
-use super::{Directory, RoutedUpdate, call_records, mark_notes, part_of};
+use super::{Directory, RoutedUpdate, call_records, mark_notes};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::sorting::ahead;
 
@@ -62,7 +63,7 @@ impl Directory {
 
     fn place_callees(&mut self, inbox: &Inbox, met_conditions: &mut Vec<u32>) -> Result<Outbox, FormatError> {
         let Self { members, lanes, parts, updates, .. } = self;
-        let updates = updates.sort(inbox, Channel::Updates, |update| part_of(update.ends()[1], lanes.count()))?;
+        let updates = updates.sort(inbox, Channel::Updates, |update| share_of(update.ends()[1], lanes.count()))?;
         let outputs = lanes.map(parts, |lane, part| {
             let (mut to_callers, mut met) = (SendBuffers::default(), Vec::new());
             for (update, next) in ahead(updates.to(lane)) {
@@ -90,8 +91,8 @@ impl Directory {
     /// Returns whether any update removes an edge.
     fn place_callers(&mut self, inbox: &Inbox, records: &Inbox, outbox: &mut Outbox) -> Result<bool, EpochError> {
         let Self { lanes, parts, updates, calls, .. } = self;
-        let updates = updates.sort(inbox, Channel::Updates, |update| part_of(update.ends()[0], lanes.count()))?;
-        let calls = calls.sort(records, Channel::CallRecords, |call| part_of(call.src(), lanes.count()))?;
+        let updates = updates.sort(inbox, Channel::Updates, |update| share_of(update.ends()[0], lanes.count()))?;
+        let calls = calls.sort(records, Channel::CallRecords, |call| share_of(call.src(), lanes.count()))?;
         let outputs = lanes.map(parts, |lane, part| {
             let (mut to_owners, mut has_removals) = (SendBuffers::default(), false);
             for (update, next) in ahead::<&RoutedUpdate>(updates.to(lane)) {

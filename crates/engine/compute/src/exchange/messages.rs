@@ -74,6 +74,8 @@ pub enum Channel {
     Common,
     /// Whatever the partitioner sends, as it makes a plan.
     Partitioning,
+    /// How many of those bytes are for each of the receiver's partitioners.
+    PartitioningLengths,
     /// How many neighbours the ends of changed edge pairs have, for a program that counts triangles.
     Sizes(u8),
     /// The neighbours of the end that has fewer, for the other end.
@@ -128,6 +130,7 @@ impl Channel {
             | Self::Totals(_)
             | Self::BucketRows
             | Self::History
+            | Self::PartitioningLengths
             | Self::Partitioning => Traffic::Migration,
             Self::Tails => Traffic::Pieces,
             Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,

@@ -31,6 +31,8 @@ const UNPLACED_SHARE: f64 = 0.5;
 const WORTHWHILE_SHARE: f64 = 0.7;
 /// The edges that a worker reads between two looks at the time.
 const READ_EDGES: usize = 100_000;
+/// The slots that it reads together, so that their lists can be fetched ahead.
+const READ_SLOTS: Slot = 256;
 
 /// Every worker's is at the same stage.
 #[derive(Default)]
@@ -217,9 +219,9 @@ fn read_edges(shard: &impl Movable, next_slot: &mut Slot) -> Vec<(VertexId, Vert
     let partition = shard.graph();
     let mut edges = Vec::new();
     while edges.len() < READ_EDGES && *next_slot < partition.slot_count() {
-        let slot = *next_slot;
-        *next_slot += 1;
-        if partition.owns(slot) {
+        let slots = *next_slot..partition.slot_count().min(next_slot.saturating_add(READ_SLOTS));
+        *next_slot = slots.end;
+        for slot in partition.prefetching(&Vec::from_iter(slots.filter(|&slot| partition.owns(slot)))) {
             partition.for_each_callee(slot, |callee| edges.push((partition.id(slot), partition.id(callee))));
         }
     }

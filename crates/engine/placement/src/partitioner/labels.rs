@@ -86,7 +86,7 @@ pub(super) async fn cluster(
     let node = |slot| link.numbering.node(slot).expect("every node has a number");
     let first_label = |(&load, slot): (&u32, _)| if u64::from(load) < load_max { node(slot) } else { ALONE };
     let labels = level.loads().iter().zip(0..).map(first_label).collect();
-    let resolution = (link.numbering.workers as f64 / PARTS_PER_RESOLUTION).max(1.0);
+    let resolution = (link.numbering.parts as f64 / PARTS_PER_RESOLUTION).max(1.0);
     let propagation =
         Propagation::new(level, Goal::Clusters { total, resolution }, load_max, labels, level.loads().to_vec());
     let labels = propagation.run(link, rounds_max).await?.labels;
@@ -101,7 +101,7 @@ pub(super) async fn refine(
     load_max: u64,
     rounds_max: u64,
 ) -> Result<Labels, Malformed> {
-    let mut shares = vec![0_u32; link.numbering.workers];
+    let mut shares = vec![0_u32; link.numbering.parts];
     for (&part, &load) in parts.iter().zip(level.loads()) {
         let share = shares.get_mut(part as usize).ok_or(Malformed)?;
         *share = share.saturating_add(load);
@@ -136,7 +136,7 @@ impl<'a> Propagation<'a> {
 
     /// In each round, gives every node one chance to take a better label that has room for it, until few do.
     async fn run(mut self, link: &Link, rounds_max: u64) -> Result<Labels, Malformed> {
-        if self.goal == Goal::Parts && link.numbering.workers <= 1 << u8::BITS {
+        if self.goal == Goal::Parts && link.numbering.parts <= 1 << u8::BITS {
             self.narrow_labels = Some(self.labels.iter().map(|&part| part as u8).collect());
         }
         let nodes = link.sum(self.labels.len() as u64).await;
@@ -219,7 +219,7 @@ impl<'a> Propagation<'a> {
         let Self { level, goal, load_max, .. } = *self;
         let seed = mix(round << 32 | link.numbering.rank as u64);
         let load_of = |label: Node| self.heavy_loads.get(&label).copied().unwrap_or(0);
-        let emptiest = (0..link.numbering.workers as Node).min_by_key(|&part| load_of(part)).unwrap_or(0);
+        let emptiest = (0..link.numbering.parts as Node).min_by_key(|&part| load_of(part)).unwrap_or(0);
         let mut moves = Vec::new();
         // For each overfull part, this batch's share of the load that must leave it.
         let mut excess = BTreeMap::<Node, f64>::new();

@@ -67,11 +67,15 @@ impl<'a, T> Task<'a, T> {
     }
 }
 
-/// Between nodes, and their homes and slots, as one worker sees it.
+/// Between nodes, and their homes and slots, as one partitioner sees it.
+///
+/// A real worker may run several, and each of those is a worker of its own here.
 #[derive(Clone, Copy)]
 pub(super) struct Numbering {
     pub rank: Rank,
     pub workers: usize,
+    /// The real workers. Each has a part, and runs the partitioners whose ranks are its own modulo this.
+    pub parts: usize,
 }
 
 impl Numbering {

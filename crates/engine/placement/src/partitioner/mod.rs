@@ -8,6 +8,7 @@
 //! The result is only a hint. No answer depends on it, and none of it is stored.
 
 mod arcs;
+mod hints;
 mod labels;
 mod level;
 mod link;
@@ -18,6 +19,8 @@ use tidewater_model::{Rank, VertexId};
 
 pub use self::arcs::Batching;
 use self::arcs::{Arcs, Weights};
+pub use self::hints::{Hints, share_of};
+use self::hints::{Share, Turn};
 use self::labels::Labels;
 use self::level::Level;
 use self::link::{Link, Node, Numbering, items, write};
@@ -50,64 +53,23 @@ pub struct Partitioner {
     has_ignored_edges: bool,
 }
 
-/// A vertex's place in the order of its part, as a share of [`Turn::MAX`]. A cluster's vertices have neighbouring turns.
-type Turn = u16;
-
-/// Where the vertices whose home is this worker should go.
-pub struct Hints {
-    index: IdIndex,
-    owners: Vec<u16>,
-    turns: Vec<Turn>,
-    cut_edges: u64,
-    is_whole: bool,
-}
-
-impl Hints {
-    /// The worker that should own a vertex, if the partitioner saw it.
-    pub fn owner(&self, id: VertexId) -> Option<Rank> {
-        self.index.slot(id).map(|slot| self.owners[slot as usize].into())
-    }
-
-    /// How many vertices it has.
-    pub fn vertices(&self) -> usize {
-        self.owners.len()
-    }
-
-    /// About how many edges all workers' hints together would cut.
-    pub fn cut_edges(&self) -> u64 {
-        self.cut_edges
-    }
-
-    /// Whether every worker had room for all of its edges.
-    pub fn is_whole(&self) -> bool {
-        self.is_whole
-    }
-
-    /// Each vertex with its worker, in the order in which they should move. Every stretch has the same mix of workers,
-    /// so none is swamped. Every home comes to a cluster at about the same point, so its edges leave the cut at once.
-    pub fn into_interleaved(self, workers: usize) -> impl Iterator<Item = (VertexId, Rank)> + Send {
-        const STRETCHES: usize = 1 << 12;
-        let Self { index, owners, turns, .. } = self;
-        let mut queues = vec![Vec::new(); workers];
-        owners.iter().zip(0..).for_each(|(&owner, slot)| queues[usize::from(owner)].push(slot));
-        queues.iter_mut().for_each(|queue| queue.sort_by_cached_key(|&slot| turns[slot as usize]));
-        let mut order = Vec::with_capacity(owners.len());
-        for stretch in 0..STRETCHES {
-            for queue in &queues {
-                let start_of = |stretch| queue.len() * stretch / STRETCHES;
-                order.extend_from_slice(&queue[start_of(stretch)..start_of(stretch + 1)]);
-            }
-        }
-        order.into_iter().map(move |slot| (index.id(slot), owners[slot as usize].into()))
-    }
-}
-
 impl Partitioner {
     /// That of one of so many workers. It ignores the edges that come once its [`Partitioner::size`] is `size_max`.
     pub fn new(rank: Rank, workers: usize, size_max: u64, batching: Batching) -> Self {
+        Self::for_share((rank, workers), (0, 1), size_max, batching)
+    }
+
+    /// The same where each worker runs so many `shares` side by side. This one has the vertices for which [`share_of`] is
+    /// `share`. In messages, and as a home, its rank is `share * workers + rank`.
+    pub fn for_share(
+        (rank, workers): (Rank, usize),
+        (share, shares): (usize, usize),
+        size_max: u64,
+        batching: Batching,
+    ) -> Self {
         let arcs = Arcs::new(Weights::Directions, batching);
         Self {
-            numbering: Numbering { rank, workers },
+            numbering: Numbering { rank: share * workers + rank, workers: shares * workers, parts: workers },
             index: IdIndex::default(),
             arcs,
             size_max,
@@ -184,11 +146,11 @@ impl Partitioner {
         let Self { numbering, index, arcs, has_ignored_edges, .. } = self;
         Task::new(numbering, async move |link| {
             let level = Level::of_vertices(&link, index.slot_count() as usize, arcs).await?;
-            let owner = |part: Node| if (part as usize) < numbering.workers { Ok(part as u16) } else { Err(Malformed) };
+            let owner = |part: Node| if (part as usize) < numbering.parts { Ok(part as u16) } else { Err(Malformed) };
             let (Labels { labels, cut_weight }, turns) = partition(&link, level).await?;
             let owners = labels.into_iter().map(owner).collect::<Result<_, _>>()?;
             let is_whole = link.sum(has_ignored_edges.into()).await == 0;
-            Ok(Hints { index, owners, turns, cut_edges: link.sum(cut_weight).await / 2, is_whole })
+            Ok(Hints::new(Share { index, owners, turns }, link.sum(cut_weight).await / 2, is_whole))
         })
     }
 }
@@ -196,12 +158,12 @@ impl Partitioner {
 /// The part and the turn of each node of the finest level.
 async fn partition(link: &Link, mut level: Level) -> Result<(Labels, Vec<Turn>), Malformed> {
     let total = link.sum(level.loads().iter().map(|&load| u64::from(load)).sum()).await;
-    let mean = total.div_ceil(link.numbering.workers as u64);
+    let mean = total.div_ceil(link.numbering.parts as u64);
 
     // Each finer level, with the node of the next that each of its nodes is part of.
     let mut finer: Vec<(Level, Vec<Node>)> = Vec::new();
     let mut nodes = link.sum(level.loads().len() as u64).await;
-    while finer.len() < LEVELS_MAX && nodes > PACKED_NODES_PER_PART * link.numbering.workers as u64 {
+    while finer.len() < LEVELS_MAX && nodes > PACKED_NODES_PER_PART * link.numbering.parts as u64 {
         let (load_max, rounds_max) = if finer.is_empty() {
             (mean.min(FIRST_CLUSTER_LOAD_MAX), FIRST_ROUNDS_MAX)
         } else {

@@ -56,11 +56,12 @@ pub(super) async fn pack(link: &Link, level: &Level, mean: u64, load_max: u64) -
 
     let mut messages = link.blank();
     append(&mut messages[0], &(small_load, Vec::from_iter(large.into_values())));
-    let mut loads = Vec::new();
+    let mut loads = vec![0; link.numbering.parts];
     let mut large = Vec::new();
-    for message in link.exchange(messages).await.iter().filter(|message| !message.is_empty()) {
+    for (from, message) in link.exchange(messages).await.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
         let (small_load, nodes): (u64, Vec<LargeNode>) = take(&mut &**message).map_err(|_| Malformed)?;
-        loads.push(small_load);
+        let load = &mut loads[from % link.numbering.parts];
+        *load = small_load.saturating_add(*load);
         large.extend(nodes);
     }
     large.sort_by_key(|node| Reverse(node.load));
@@ -68,7 +69,7 @@ pub(super) async fn pack(link: &Link, level: &Level, mean: u64, load_max: u64) -
     packing.anneal(load_max);
 
     let verdicts = link.tell(large.iter().zip(packing.parts).map(|(large, part)| (large.node, part as u32))).await;
-    let mut parts = vec![link.numbering.rank as Node; level.loads().len()];
+    let mut parts = vec![(link.numbering.rank % link.numbering.parts) as Node; level.loads().len()];
     for [slot, part] in verdicts.iter().flat_map(|message| items::<[u32; 2]>(message)) {
         *parts.get_mut(slot as usize).ok_or(Malformed)? = part;
     }
