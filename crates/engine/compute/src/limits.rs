@@ -49,16 +49,6 @@ pub(crate) mod publish_history {
     pub(crate) const LEAPS_MAX: usize = 8192;
 }
 
-pub(crate) mod lanes_saved {
-    use super::Duration;
-
-    /// Readers of pins and bases get one part in this many of a busy computing thread's time.
-    pub(crate) const TIME_PER_SERVING: u32 = 10;
-    /// What they have not used is kept for them, up to this much. It is the longest that they delay a superstep at once.
-    pub(crate) const ALLOWANCE_MAX: Duration = Duration::from_millis(8);
-    pub(crate) const SERVINGS_MAX: usize = 64;
-}
-
 pub(crate) mod publish_pins {
     use super::Duration;
 

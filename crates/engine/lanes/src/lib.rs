@@ -44,9 +44,7 @@ pub use head::{Head, flag};
 pub use lane::{Bytes, Edit, Edited, Lane};
 pub use layout::Layout;
 pub use region::{fetch, fetch_bytes};
-pub use snapshot::{
-    Answer, Excerpt, ExcerptVertex, FrozenTies, Needs, Request, SERVE_WORK, Snapshot, Vertices, Wanted,
-};
+pub use snapshot::{Answer, Excerpt, ExcerptVertex, FrozenTies, Needs, Request, Snapshot, Vertices, Wanted};
 pub use store::Store;
 pub use table::Table;
 // What both cores have in common, down to the bytes of a checkpoint.

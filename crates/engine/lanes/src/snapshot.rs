@@ -6,6 +6,7 @@
 
 mod excerpt;
 mod frozen;
+mod pacing;
 #[cfg(test)]
 mod tests;
 
@@ -21,9 +22,6 @@ use self::excerpt::Job;
 pub use self::excerpt::{Excerpt, ExcerptVertex, Request, Vertices, Wanted};
 pub use self::frozen::FrozenTies;
 use crate::{Clock, Lane, Slot, Store};
-
-/// So much work takes [`Store::serve`] a millisecond or two.
-pub const SERVE_WORK: usize = 1 << 17;
 
 /// What a snapshot's reader may still ask for. Nothing else is copied for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +58,7 @@ impl Default for Needs {
 ///
 /// ```
 /// use futures::FutureExt;
-/// use tidewater_lanes::{Needs, Place, Request, SERVE_WORK, Store, Vertices, Wanted};
+/// use tidewater_lanes::{Needs, Place, Request, Store, Vertices, Wanted};
 ///
 /// let mut store = Store::new(0, 1, None);
 /// let (slot, _) = store.lane_of_id_mut(7).find_or_insert(7, Place::new(1, false));
@@ -68,7 +66,7 @@ impl Default for Needs {
 /// store.lane_mut(slot).free(slot);
 ///
 /// let asked = snapshot.ask(Request { vertices: Vertices::Used, first: 0, wanted: Wanted::HEADS, items_max: 100 });
-/// store.serve(SERVE_WORK);
+/// store.serve(1_000);
 /// let excerpt = asked.now_or_never().unwrap().finish();
 /// assert_eq!(excerpt.vertices()[0].head.id(), 7);
 /// ```
@@ -101,6 +99,7 @@ struct Queue {
 pub(crate) struct Snapshots {
     taken: u64,
     open: Vec<(u64, Weak<Open>)>,
+    pace: Option<pacing::Pace>,
     queue: Arc<Mutex<Queue>>,
 }
 
@@ -239,20 +238,23 @@ impl Store {
     }
 
     /// Completes when there is something for [`Store::serve`] or [`Store::release_copies`] to do.
-    pub fn wait_for_readers(&self) -> impl Future<Output = ()> + Send + use<> {
-        let queue = Arc::clone(&self.snapshots.queue);
+    async fn wait_for_readers(&self) {
+        self.snapshots.wait_until(|queue| queue.has_news || !queue.jobs.is_empty()).await;
+    }
+}
+
+impl Snapshots {
+    fn wait_until(&self, is_ready: fn(&Queue) -> bool) -> impl Future<Output = ()> {
         std::future::poll_fn(move |context| {
-            let mut queue = queue.lock();
-            if queue.has_news || !queue.jobs.is_empty() {
+            let mut queue = self.queue.lock();
+            if is_ready(&queue) {
                 return Poll::Ready(());
             }
             queue.server = Some(context.waker().clone());
             Poll::Pending
         })
     }
-}
 
-impl Snapshots {
     pub(crate) fn leave(&self, lanes: Vec<Lane>) {
         let left = Arc::<[Lane]>::from(lanes);
         let jobs = {

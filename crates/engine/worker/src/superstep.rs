@@ -185,7 +185,7 @@ impl<'a> Driver<'a> {
         self.peers.memory().ensure_room_for_step(created, 0)?;
         let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
         if let Some(leader) = &mut self.leader {
-            leader.await_completion().await?;
+            self.core.serving(leader.await_completion()).await?;
             self.completing.iter().for_each(|previous| self.publisher.announce(previous));
             timer.end("await previous", self.peers);
         }
@@ -260,7 +260,7 @@ impl<'a> Driver<'a> {
         if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
             outbox.add(Overlap(1));
         }
-        peers.exchange(outbox).await
+        core.serving(peers.exchange(outbox)).await
     }
 
     /// Makes the results readable, once everyone has them and the control log says so. If more updates are waiting,
@@ -277,9 +277,9 @@ impl<'a> Driver<'a> {
         let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
         self.core.update_pins(&self.worker.pins, &plan.pins, &staged, replaced);
         if let Some(leader) = &mut self.leader {
-            leader.confirm().await?;
+            self.core.serving(leader.confirm()).await?;
         }
-        let digest = self.publisher.await_staged(self.peers, &staged).await?;
+        let digest = self.core.serving(self.publisher.await_staged(self.peers, &staged)).await?;
         if let Some(leader) = &mut self.leader {
             self.saved_sequencer.refresh(leader);
             // Once it is logged as complete, any gateway may show it.
@@ -292,9 +292,9 @@ impl<'a> Driver<'a> {
             self.completing = Some(staged);
         } else {
             if let Some(leader) = &mut self.leader {
-                leader.await_completion().await?;
+                self.core.serving(leader.await_completion()).await?;
             }
-            self.publisher.complete(self.peers, staged).await?;
+            self.core.serving(self.publisher.complete(self.peers, staged)).await?;
         }
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);

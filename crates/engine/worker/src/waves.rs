@@ -53,15 +53,15 @@ impl Waves {
         core: &mut dyn Core,
     ) -> Result<SuperstepPlan, EpochError> {
         if received.wave.purpose != Purpose::Apply {
-            if let Some(hints) = self.preview(received, peers, leader).await? {
+            if let Some(hints) = core.serving(self.preview(received, peers, leader)).await? {
                 core.begin_placed_import(hints);
             }
-            received = self.next(peers, leader).await?;
+            received = core.serving(self.next(peers, leader)).await?;
         }
         loop {
             let Received { wave, inbox } = received;
             if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
-                let rows = self.chunks.read(peers, &wave).await?;
+                let rows = core.serving(self.chunks.read(peers, &wave)).await?;
                 core.apply(peers, inbox, rows, wave.times).await?;
             }
             if let Some(plan) = wave.plan {
@@ -69,7 +69,7 @@ impl Waves {
                 core.end_waves()?;
                 return Ok(plan);
             }
-            received = self.next(peers, leader).await?;
+            received = core.serving(self.next(peers, leader)).await?;
         }
     }
 

@@ -143,6 +143,11 @@ pub trait Core: Send {
     /// graph has changed in memory.
     async fn idle(&mut self) -> Result<Infallible, EpochError>;
 
+    /// Gives the readers of pins and bases their share of this thread's time, if they need any, until it is dropped.
+    async fn serve_readers(&mut self) -> Infallible {
+        std::future::pending().await
+    }
+
     /// Has every vertex count as new in this superstep. The results must then be [forgotten](Core::forget_results).
     async fn begin_full_run(&mut self) -> Result<(), EpochError>;
 
@@ -229,5 +234,12 @@ pub trait Core: Send {
     /// The one kind that keeps pieces and undo records, and so can be repaired.
     fn as_paged(&mut self) -> Option<&mut PagedCore> {
         None
+    }
+}
+
+impl dyn Core + '_ {
+    /// [Serves readers](Core::serve_readers) until a future completes. Any wait that may be long goes through this.
+    pub async fn serving<T>(&mut self, future: impl Future<Output = T>) -> T {
+        tidewater_host::race(async { match self.serve_readers().await {} }, future).await
     }
 }

@@ -43,14 +43,14 @@ pub struct LanesCore {
 
 impl LanesCore {
     /// A core without results.
-    pub fn new(maker: &CoreMaker, peers: &Peers, store: Store) -> Self {
+    pub fn new(maker: &CoreMaker, peers: &Peers, mut store: Store) -> Self {
         Self {
+            upkeep: Upkeep::new(&peers.host().runtime, &mut store),
             maker: maker.clone(),
             shard: Shard::new(peers, store),
             programs: Programs::default(),
             migrator: Migrator::new(maker.policy_for::<Store>(peers, |policy| policy)).remembering(&maker.last_plan),
             migration: Migration::default(),
-            upkeep: Upkeep::new(&peers.host().runtime),
         }
     }
 }
@@ -97,6 +97,10 @@ impl Core for LanesCore {
 
     async fn idle(&mut self) -> Result<Infallible, EpochError> {
         self.upkeep.idle(self.shard.store_mut()).await
+    }
+
+    async fn serve_readers(&mut self) -> Infallible {
+        self.shard.store().serve_shares().await
     }
 
     async fn begin_full_run(&mut self) -> Result<(), EpochError> {
@@ -161,7 +165,8 @@ impl Core for LanesCore {
         let migration = std::mem::take(&mut self.migration);
         let outbox = if self.is_full_run() {
             let owners = self.shard.ownership_changes(&[]);
-            publisher.deliver(peers, owners, self.counts().vertices, results).await?;
+            let delivery = publisher.deliver(peers, owners, self.counts().vertices, results);
+            self.shard.store().serving(delivery).await?;
             Outbox::default()
         } else {
             publisher.address(self.shard.ownership_changes(&migration.arrived), results)

@@ -96,7 +96,8 @@ impl Shard {
             self.sweep();
             let mut outbox = Outbox::default();
             self.post_part(&times, &mut ticking, edges_max, endings, &mut outbox);
-            is_finished = self.receive_part(&peers.exchange(outbox).await?, endings)?;
+            let inbox = self.store.serving(peers.exchange(outbox)).await?;
+            is_finished = self.receive_part(&inbox, endings)?;
         }
         Ok(inbox)
     }

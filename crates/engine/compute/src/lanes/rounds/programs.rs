@@ -147,14 +147,14 @@ impl Programs {
         let mut outbox = hubs::announce(&[demoted, promoted].concat(), peers.size());
         shard.post_vanished(&mut outbox);
         let counting = self.common.as_mut().map(|common| common.begin(peers, shard, &mut outbox));
-        let mut inbox = peers.exchange(outbox).await?;
+        let mut inbox = shard.store().serving(peers.exchange(outbox)).await?;
         shard.absorb_places(Channel::Places, &inbox)?;
         if let Some((common, mut counting)) = self.common.as_mut().zip(counting) {
             common.absorb(&mut counting, shard.store_mut(), &inbox)?;
             while Counting::is_unfinished(&inbox) {
                 let mut outbox = Outbox::default();
                 common.advance(&mut counting, shard.store(), &inbox, &mut outbox)?;
-                inbox = peers.exchange_in_bulk(outbox).await?;
+                inbox = shard.store().serving(peers.exchange_in_bulk(outbox)).await?;
                 common.absorb(&mut counting, shard.store_mut(), &inbox)?;
             }
             common.end(counting, shard.store_mut());
@@ -193,8 +193,11 @@ impl Programs {
             peers.memory().ensure_room_for_step(vertices, 0)?;
             computation.compute(step, shard, &mut outbox);
         }
-        let mut inbox =
-            if step.slice.is_some() { peers.exchange_in_bulk(outbox).await? } else { peers.exchange(outbox).await? };
+        let mut inbox = if step.slice.is_some() {
+            shard.store().serving(peers.exchange_in_bulk(outbox)).await?
+        } else {
+            shard.store().serving(peers.exchange(outbox)).await?
+        };
         let waiting = inbox.sum::<Waiting>().0;
         let has_places = inbox.bytes(Channel::Places) + inbox.bytes(Channel::Vanished) > 0;
         let reclassified = if has_places { shard.absorb_places(Channel::Places, &inbox)? } else { Vec::new() };
@@ -222,7 +225,7 @@ impl Programs {
             for mut computation in self.computations.iter_mut().filter(|_| follows_up) {
                 computation.follow_up(&inbox, &former_hubs, shard.store(), &mut outbox)?;
             }
-            inbox = peers.exchange(outbox).await?;
+            inbox = shard.store().serving(peers.exchange(outbox)).await?;
             for mut computation in self.computations.iter_mut().filter(|_| follows_up) {
                 computation.absorb_follow_up(step, &former_hubs, shard.store_mut(), &inbox)?;
             }

@@ -1,0 +1,90 @@
+//! How much of the computing thread's time readers get: a tenth at most while it has other work, however many they are.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidewater_host::{Runtime, race};
+
+use crate::Store;
+
+/// One serving takes a few tenths of a millisecond.
+const SERVING_WORK: usize = 1 << 15;
+const TIME_PER_SERVING: u32 = 10;
+/// What readers have not used is kept for them, up to this much. It is the longest that they delay a superstep at once.
+const ALLOWANCE_MAX: Duration = Duration::from_millis(8);
+/// A simulated clock stands still meanwhile, so the servings are counted too.
+const SERVINGS_MAX: usize = 64;
+
+pub(super) struct Pace {
+    runtime: Arc<dyn Runtime>,
+    /// Readers have had their share of the time until then.
+    served_until: Mutex<Duration>,
+}
+
+impl Store {
+    /// Gives it the clock by which readers' share is measured. Without one, [`Store::serve_share`] serves nobody.
+    pub fn pace_readers(&mut self, runtime: &Arc<dyn Runtime>) {
+        self.snapshots.pace = Some(Pace { runtime: Arc::clone(runtime), served_until: Mutex::new(runtime.now()) });
+    }
+
+    /// Gives readers their share of the time since they last had it. Returns how long it is until they have more.
+    pub fn serve_share(&self) -> Duration {
+        let Some(Pace { runtime, served_until }) = &self.snapshots.pace else { return Duration::ZERO };
+        let (mut served_until, mut now) = (served_until.lock(), runtime.now());
+        *served_until = now.saturating_sub(ALLOWANCE_MAX * TIME_PER_SERVING).max(*served_until);
+        for _ in 0..SERVINGS_MAX {
+            if *served_until > now {
+                break;
+            }
+            let (began, is_more_wanted) = (now, self.serve(SERVING_WORK));
+            now = runtime.now();
+            *served_until += (now - began) * TIME_PER_SERVING;
+            if !is_more_wanted {
+                break;
+            }
+        }
+        served_until.saturating_sub(now)
+    }
+
+    /// Gives readers their share for as long as it is polled. So they go on while a superstep is long, or is held up.
+    pub async fn serve_shares(&self) -> Infallible {
+        let Some(Pace { runtime, .. }) = &self.snapshots.pace else { return std::future::pending().await };
+        loop {
+            self.snapshots.wait_until(|queue| !queue.jobs.is_empty()).await;
+            match self.serve_share() {
+                Duration::ZERO => give_way().await,
+                rest => runtime.sleep(rest).await,
+            }
+        }
+    }
+
+    /// Does that until a future completes.
+    pub async fn serving<T>(&self, future: impl Future<Output = T>) -> T {
+        race(self.serve_shares().map(|never| match never {}), future).await
+    }
+
+    /// Waits for readers, and serves them once, for a thread that has nothing else to do. Whatever this is raced with is
+    /// polled first, so readers get nothing from it while the next superstep is waiting.
+    pub async fn serve_while_idle(&mut self) {
+        give_way().await;
+        self.wait_for_readers().await;
+        self.release_copies();
+        self.serve(SERVING_WORK);
+    }
+}
+
+async fn give_way() {
+    let mut has_waited = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
