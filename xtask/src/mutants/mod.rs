@@ -1,6 +1,7 @@
 //! Proof that the tests can fail: each of a list of bugs is switched on in a scratch copy, and must be caught.
 
 mod bugs;
+mod log_bugs;
 mod planting;
 mod undo_bugs;
 
@@ -16,6 +17,7 @@ use serde_json::Value;
 use xshell::{Shell, cmd};
 
 use self::bugs::BUGS;
+use self::log_bugs::LOG_BUGS;
 use self::planting::{Bug, SWITCH, plant};
 use self::undo_bugs::UNDO_BUGS;
 use crate::parallel;
@@ -25,10 +27,11 @@ const SEEDS: &str = "testing/sim/tests/seeds.rs";
 /// `crates/scoring/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
-const UNIT_TESTED: [&str; 4] = ["graph", "protocol", "worker", "coordinator"];
+/// Those of `quorum` are a simulation of their own.
+const UNIT_TESTED: [&str; 5] = ["quorum", "graph", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
-    BUGS.iter().chain(UNDO_BUGS)
+    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS)
 }
 
 /// Checks that every bug still has its one place in the code, and its scenario.

@@ -190,6 +190,15 @@ impl Cluster {
         self.world.links.lock().filter = Some(Box::new(passes));
     }
 
+    /// A message that one seat sends to another soon.
+    pub fn overhear(&mut self, from: usize, to: usize) -> Envelope {
+        let (sender, heard) = std::sync::mpsc::channel();
+        self.filter(move |it| (it.from.seat, it.to_seat) != (from, to) || sender.send(it.clone()).is_ok());
+        self.run(ms(200));
+        self.heal();
+        heard.try_iter().last().unwrap()
+    }
+
     pub fn heal(&self) {
         let mut links = self.world.links.lock();
         (links.cuts, links.filter, links.loss_percent, links.straggle_percent) = Default::default();

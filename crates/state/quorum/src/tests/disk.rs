@@ -52,6 +52,12 @@ impl File {
 #[derive(Clone, Default)]
 pub struct Contents(BTreeMap<String, File>);
 
+impl Contents {
+    pub fn drop_unsynced(&mut self) {
+        self.0.values_mut().for_each(|file| (file.cached, file.dirty) = (file.durable.clone(), Vec::new()));
+    }
+}
+
 pub struct State {
     pub contents: Contents,
     pub notes: BTreeMap<String, Bytes>,
@@ -126,10 +132,8 @@ impl SimDisk {
     pub fn cut_power(&self) {
         let mut state = self.state();
         state.notes.clear();
-        for file in state.contents.0.values_mut() {
-            file.write_out(|| self.world.below(3) != 0);
-            (file.cached, file.dirty) = (file.durable.clone(), Vec::new());
-        }
+        state.contents.0.values_mut().for_each(|file| file.write_out(|| self.world.below(3) != 0));
+        state.contents.drop_unsynced();
     }
 
     async fn change(&self, name: &str, change: impl FnOnce(&mut File)) -> Result<(), DiskError> {

@@ -272,3 +272,16 @@ fn a_leader_whose_disk_hangs_delays_no_write_for_long_and_is_replaced() {
     assert_ne!(cluster.leader().unwrap(), 0);
     assert!(cluster.status(0).problem.is_some());
 }
+
+#[test]
+fn a_record_is_acknowledged_only_once_a_majority_has_synced_it() {
+    for slow in [[0, 1, 2], [2, 3, 4]] {
+        let mut cluster = Cluster::new(5);
+        slow.into_iter().for_each(|machine| cluster.disk(machine).sync_time = ms(400));
+        let position = cluster.append("durable");
+        (0..5).for_each(|machine| cluster.disk(machine).contents.drop_unsynced());
+        (0..5).for_each(|machine| cluster.kill(machine));
+        let copies = (0..5).filter(|machine| cluster.read_disk(*machine).unwrap().contains_key(&position));
+        assert!(copies.count() >= 3);
+    }
+}

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_host::{Log, LogError, Runtime};
+use tidewater_host::{Log, LogError, Runtime, Service};
 
 use super::cluster::{CLIENTS, Cluster, LOG, ms};
 use super::disk::Contents;
+use crate::rules::Point;
+use crate::wire::{Body, Kind};
 
 /// The longest that an append takes in the next two seconds.
 fn longest_append(cluster: &mut Cluster) -> Duration {
@@ -57,17 +59,29 @@ fn a_cluster_starts_by_itself_after_a_power_cut_with_one_machine_lost() {
 }
 
 #[test]
-fn a_thawed_follower_is_not_sent_its_backlog_many_times_over() {
+fn a_thawed_leader_is_not_sent_its_backlog_once_for_each_heartbeat_that_it_missed() {
     let mut cluster = Cluster::stopped(3, 1);
     cluster.machines.iter_mut().for_each(|machine| machine.config.cache_bytes = 1 << 20);
     let mut cluster = cluster.started();
-    cluster.pause(2, ms(4000));
-    cluster.kill(1);
-    cluster.start(1);
-    (0..300).for_each(|_| _ = cluster.append(vec![7; 1000]));
+    cluster.pause(0, ms(4000));
+    (0..30).for_each(|_| _ = cluster.append(vec![7; 10_000]));
     cluster.settle();
-    let sent = cluster.world.links.lock().bytes_to.clone();
-    assert!(sent[&2] < 2 * sent[&1], "{sent:?}");
+    let sent = cluster.world.links.lock().bytes_to[&0];
+    assert!(sent < 4 * 30 * 10_000, "{sent}");
+}
+
+#[test]
+fn a_late_refusal_does_not_leave_a_follower_stuck() {
+    let mut cluster = Cluster::new(3);
+    let last = cluster.fill(3);
+    let mut late = cluster.overhear(1, 0);
+    for refused in [last + 1, last] {
+        let refusal = Body::new(Kind::AppendAnswer, late.from.term, Point { term: 0, index: refused });
+        late.body = Some(Body { refusal: Some(last - 2), ..refusal });
+        cluster.voter(0).receive(late.encode());
+    }
+    cluster.kill(2);
+    cluster.append("with that follower's copy");
 }
 
 #[test]

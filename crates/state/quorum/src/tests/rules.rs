@@ -68,16 +68,7 @@ fn an_old_disk_does_not_help_a_deposed_leader() {
 #[test]
 fn nobody_votes_twice_in_a_term_even_for_one_seat() {
     let mut cluster = Cluster::new(5);
-    let greeting = Arc::new(parking_lot::Mutex::new(None));
-    let seen = greeting.clone();
-    cluster.filter(move |envelope| {
-        if (envelope.from.seat, envelope.to_seat) == (3, 4) {
-            *seen.lock() = Some(envelope.clone());
-        }
-        true
-    });
-    cluster.run(ms(200));
-    let mut request: Envelope = greeting.lock().take().unwrap();
+    let mut request = cluster.overhear(3, 4);
     request.from.term += 1;
     request.body = Some(Body::new(Kind::Vote, request.from.term, Point { term: request.from.term - 1, index: 1000 }));
     cluster.split(&[4]);
