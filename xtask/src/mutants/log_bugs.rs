@@ -126,7 +126,7 @@ pub const LOG_BUGS: &[Bug] = &[
         name: "A thawed follower is sent a message for each old heartbeat",
         caught_in: "quorum",
         file: "crates/state/quorum/src/node/receiving.rs",
-        find: "if self.now < said.heeded_from {",
+        find: "if echo < said.heeded_from {",
         replace: "if false {",
     },
     Bug {

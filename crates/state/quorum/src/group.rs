@@ -4,15 +4,16 @@
 //! all that has gathered since its last turn, and neither waits for the other.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use event_listener::Event;
 use fastrand::Rng;
-use futures::future::join5;
+use futures::future::{join, join5};
 use parking_lot::Mutex;
-use tidewater_host::{Disk, DiskError, LogName, Network, Runtime, race};
+use tidewater_host::{Disk, DiskError, LogName, Network, RETRY_PAUSE, Runtime, race};
 use tidewater_model::Position;
 
 use crate::config::Config;
@@ -42,6 +43,7 @@ pub struct Group {
     pub found_damage: Event,
     has_messages: Event,
     has_batch: Event,
+    has_trimmed: Event,
     wants_frames: Event,
     has_records: Event,
 }
@@ -66,6 +68,7 @@ impl Group {
             found_damage: Event::new(),
             has_messages: Event::new(),
             has_batch: Event::new(),
+            has_trimmed: Event::new(),
             wants_frames: Event::new(),
             has_records: Event::new(),
         }
@@ -80,6 +83,7 @@ impl Group {
         let news = [
             (&self.has_messages, node.has_messages()),
             (&self.has_batch, node.store().has_batch()),
+            (&self.has_trimmed, node.store().has_trimmed()),
             (&self.wants_frames, node.store().wanted().get().is_some()),
             (&self.has_records, node.committed() > committed),
         ];
@@ -112,7 +116,7 @@ impl Group {
         }
     }
 
-    async fn run_once(&self, start: u64) -> Result<std::convert::Infallible, DiskError> {
+    async fn run_once(&self, start: u64) -> Result<Infallible, DiskError> {
         let mut store = Store::open(&*self.disk, self.log, &self.config, start).await?;
         // Twice, so that both of the summary's files have their room, and neither is older than this start.
         for _ in 0..2 {
@@ -126,16 +130,22 @@ impl Group {
         if self.may_found.load(Ordering::SeqCst) {
             self.allow_founding();
         }
-        let upkeep = futures::future::join(self.scrub(), self.mend());
+        let upkeep = join(self.scrub(), self.mend());
         let rest = async {
             join5(self.send(), self.tick(), self.watch_room(), self.recall_for_followers(), upkeep).await;
             unreachable!("none of them ends")
         };
         // Messages go first, so that the followers' syncs begin no later than the leader's.
-        race(rest, self.write()).await
+        race(rest, race(self.write(), self.remove_trimmed())).await
     }
 
-    async fn write(&self) -> Result<std::convert::Infallible, DiskError> {
+    async fn remove_trimmed(&self) -> Result<Infallible, DiskError> {
+        loop {
+            self.disk.remove(&self.until(&self.has_trimmed, |node| node.store_mut().take_trimmed()).await).await?;
+        }
+    }
+
+    async fn write(&self) -> Result<Infallible, DiskError> {
         loop {
             self.until(&self.has_batch, Node::begin_batch).await.write(&*self.disk).await?;
             self.with(Node::end_batch);
@@ -175,7 +185,7 @@ impl Group {
             if self.frames_from(position, 1).await.is_ok() {
                 self.with(Node::resume_sending);
             } else {
-                self.runtime.sleep(tidewater_host::RETRY_PAUSE).await;
+                self.runtime.sleep(RETRY_PAUSE).await;
             }
         }
     }

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tidewater_host::{Address, Log, LogCopies, LogError, LogName, LogReader, Network, RECORD_BYTES_MAX, Runtime, race};
+use tidewater_host::{
+    Address, Log, LogCopies, LogError, LogName, LogReader, Network, RECORD_BYTES_MAX, RETRY_PAUSE, Runtime, race,
+};
 use tidewater_model::Position;
 use tidewater_model::hash::{below, mix};
 
@@ -113,7 +115,7 @@ impl Client {
                 Some(Answer::Forgotten) if sent_after.is_some() => {
                     return Err(LogError::Unavailable("its new leader cannot tell whether it has the record".into()));
                 }
-                Some(Answer::Busy) => {}
+                Some(Answer::Busy) => voters.runtime.sleep(RETRY_PAUSE).await,
                 Some(Answer::Forgotten) => voters.forget(leader),
                 _ => {
                     sent_after = Some(after);
@@ -211,7 +213,7 @@ impl Log for Client {
                 if foreign >= rules::majority(self.voters.seats) {
                     return Err(replaced());
                 }
-                self.voters.runtime.sleep(tidewater_host::RETRY_PAUSE).await;
+                self.voters.runtime.sleep(RETRY_PAUSE).await;
             }
         })
         .await

@@ -25,7 +25,7 @@ pub struct Said {
     told: u64,
     /// The end of the leader's log when it began to send to this start. A follower has caught up once it is there.
     pub goal: Position,
-    /// The tick before which no answer of its to a heartbeat is passed on.
+    /// Its answers to heartbeats from before this tick are not passed on.
     pub heeded_from: u64,
 }
 

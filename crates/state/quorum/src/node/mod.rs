@@ -39,9 +39,9 @@ const SAVE_TICKS: u64 = 100;
 const STUCK_TICKS: u64 = 500;
 /// With this much that is not both committed and synced, a voter takes no more.
 const UNSETTLED_BYTES_MAX: u64 = 64 << 20;
-const MESSAGE_BYTES: u64 = 512 << 10;
-/// To one follower, that it has not acknowledged.
-const MESSAGES_IN_FLIGHT: usize = 64;
+const MESSAGE_BYTES: u64 = 256 << 10;
+/// To one follower, that it has not acknowledged. Heartbeats wait behind them.
+const MESSAGES_IN_FLIGHT: usize = 32;
 
 pub struct Node {
     config: Arc<Config>,
@@ -180,7 +180,8 @@ impl Node {
     pub fn tick(&mut self, late_ticks: u64) {
         self.now += 1;
         self.timer.note_lateness(late_ticks);
-        if self.now.is_multiple_of(SAVE_TICKS) {
+        // Each seat saves at another moment, so that a quorum is never busy with that.
+        if self.now % SAVE_TICKS == SAVE_TICKS * self.config.seat as u64 / self.peers.len() as u64 {
             self.committed_before = [self.committed_before[1], self.committed()];
             self.store_mut().save_progress();
             self.store_mut().forget_a_run();

@@ -18,7 +18,7 @@ pub struct Peer {
     /// Where it reaches each seat.
     pub reached: Vec<Option<Address>>,
     /// The latest of our ticks that it has heard of.
-    echo: u64,
+    pub echo: u64,
 }
 
 impl Peer {

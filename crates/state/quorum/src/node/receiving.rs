@@ -151,11 +151,12 @@ impl Node {
     }
 
     /// Raft sends a follower that is behind a full message for each answer. A thawed one gives a hundred answers at once,
-    /// and a full one throws away what it is sent.
+    /// and a slow link would never drain. So one answer is heeded for each round trip, and fewer if the disk is full.
     fn heeds_heartbeat_answer(&mut self, from: &Profile) -> bool {
         let is_full = !from.room.takes(self.log, usize::MAX);
+        let echo = self.peers[from.seat].as_ref().map_or(0, |peer| peer.echo);
         let said = &mut self.tally.seats[from.seat];
-        if self.now < said.heeded_from {
+        if echo < said.heeded_from {
             return false;
         }
         said.heeded_from = self.now + if is_full { GREETING_TICKS } else { 1 };

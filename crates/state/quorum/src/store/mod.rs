@@ -23,6 +23,8 @@ use crate::rules::{Note, Point, Progress, Standing};
 
 /// How many old segments stay in memory while they are being read: one for each follower, and some for readers.
 const RECALLED_MAX: usize = 6;
+/// What a frame in memory costs beyond its bytes.
+const FRAME_OVERHEAD_BYTES: u64 = 64;
 /// A summary's file has this much room for it to grow, so that a disk which is full can still vote and trim.
 const SPARE_BYTES: usize = 256;
 
@@ -55,9 +57,10 @@ pub struct Store {
     /// The last frame that has been put into a batch, and the last of a batch that has ended.
     handed: Position,
     synced: Position,
-    /// What the next batch does before its summary and its frames, and what it does last.
+    /// What the next batch does before its summary and its frames.
     cuts: Vec<Change>,
-    removals: Vec<Change>,
+    /// Segments before the base, each with the batch after which no summary names it.
+    trimmed: VecDeque<(u64, Position)>,
     /// Segments that no summary explains. They stay until a leader sends something better.
     orphans: Vec<Position>,
     must_save: bool,
@@ -89,7 +92,7 @@ impl Store {
             handed: summary.settled,
             synced: summary.settled,
             cuts: Vec::new(),
-            removals: Vec::new(),
+            trimmed: VecDeque::new(),
             orphans: Vec::new(),
             must_save: false,
             must_note: false,
@@ -234,8 +237,7 @@ impl Store {
         // What lies after `base` is another leader's, and must be gone before a start could take it for the new log.
         self.cut_from(base.index + 1);
         self.remove_orphans();
-        let removed = self.summary.segments.drain(..);
-        self.removals.extend(removed.map(|segment| Change::Remove(segment_name(self.log, segment.first))));
+        self.trimmed.extend(self.summary.segments.drain(..).map(|segment| (self.batches_begun + 1, segment.first)));
         for (known, marker) in self.summary.markers.iter_mut().zip(markers).filter(|(known, it)| it.at > known.at) {
             *known = marker;
         }
@@ -264,7 +266,7 @@ impl Store {
             (self.marker, self.must_note) = (Some(own.at), true);
             self.trust_disk();
         }
-        while self.tail_bytes > self.cache_bytes
+        while self.tail_bytes + FRAME_OVERHEAD_BYTES * self.tail.len() as u64 > self.cache_bytes
             && let Some(frame) = self.tail.pop_front_if(|frame| frame.at().index <= settled)
         {
             self.tail_bytes -= frame.size();
@@ -289,9 +291,19 @@ impl Store {
         let index = self.summary.segments[count].first - 1;
         self.summary.base = Point { term: self.term_of(index).expect("it is in the log"), index };
         self.summary.terms.retain(|first| first.index > index);
-        let removed = self.summary.segments.drain(..count);
-        self.removals.extend(removed.map(|segment| Change::Remove(segment_name(self.log, segment.first))));
+        self.trimmed
+            .extend(self.summary.segments.drain(..count).map(|segment| (self.batches_begun + 1, segment.first)));
         self.must_save = true;
+    }
+
+    pub fn has_trimmed(&self) -> bool {
+        self.trimmed.front().is_some_and(|(batch, _)| *batch <= self.batches_ended)
+    }
+
+    /// A file to remove. That is no part of a batch, since a trim of thousands would hold up the appends of all voters at once.
+    pub fn take_trimmed(&mut self) -> Option<String> {
+        let (_, first) = self.trimmed.pop_front_if(|(batch, _)| *batch <= self.batches_ended)?;
+        Some(segment_name(self.log, first))
     }
 
     pub fn set_vote(&mut self, term: u64, vote: u64) {
@@ -362,8 +374,7 @@ impl Store {
         }
         (self.handed, self.must_note, self.must_check) = (self.last(), false, false);
         changes.push(Change::Note(Some(self.note(self.handed))));
-        // Room is made before the frames need it, and after the summary has stopped naming these files.
-        changes.splice(written..written, self.removals.drain(..));
+
         self.batches_begun += 1;
         Some(Batch { log: self.log, changes })
     }

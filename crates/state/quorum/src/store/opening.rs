@@ -66,7 +66,9 @@ impl Store {
             store.read_tail(disk, &files).await?;
             store.summary.segments.iter().for_each(|segment| _ = files.remove(&segment.first));
             is_damaged |= files.keys().any(|first| *first > store.last() + 1);
-            store.cuts.extend(files.keys().rev().map(|first| Change::Remove(segment_name(log, *first))));
+            let stale = files.split_off(&(store.summary.base.index + 1));
+            store.cuts.extend(stale.keys().rev().map(|first| Change::Remove(segment_name(log, *first))));
+            store.trimmed.extend(files.keys().map(|first| (1, *first)));
         }
 
         let note = disk.note(log_name(log)).and_then(|bytes| NOTE.decode::<Option<Note>>(&bytes).ok()?);

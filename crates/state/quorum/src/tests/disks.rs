@@ -285,3 +285,14 @@ fn a_record_is_acknowledged_only_once_a_majority_has_synced_it() {
         assert!(copies.count() >= 3);
     }
 }
+
+#[test]
+fn a_trim_of_many_segments_holds_up_no_append() {
+    let mut cluster = Cluster::new(3);
+    let last = cluster.fill(1000);
+    cluster.trim(last);
+    let began = cluster.world.now();
+    cluster.fill(3);
+    assert!(cluster.world.now() - began <= ms(40));
+    cluster.until(|cluster| (0..3).all(|machine| cluster.disk(machine).names(".segment").len() <= 3));
+}
