@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use fastrand::Rng;
-use futures::future::{join, join5};
+use futures::future::join5;
 use parking_lot::Mutex;
 use tidewater_host::{Disk, DiskError, LogName, Network, RETRY_PAUSE, Runtime, race};
 use tidewater_model::Position;
@@ -130,13 +130,13 @@ impl Group {
         if self.may_found.load(Ordering::SeqCst) {
             self.allow_founding();
         }
-        let upkeep = join(self.scrub(), self.mend());
+
         let rest = async {
-            join5(self.send(), self.tick(), self.watch_room(), self.recall_for_followers(), upkeep).await;
+            join5(self.send(), self.watch_room(), self.recall_for_followers(), self.scrub(), self.mend()).await;
             unreachable!("none of them ends")
         };
         // Messages go first, so that the followers' syncs begin no later than the leader's.
-        race(rest, race(self.write(), self.remove_trimmed())).await
+        race(race(rest, self.tick()), race(self.write(), self.remove_trimmed())).await
     }
 
     async fn remove_trimmed(&self) -> Result<Infallible, DiskError> {
@@ -160,13 +160,17 @@ impl Group {
         }
     }
 
-    async fn tick(&self) {
+    async fn tick(&self) -> Result<Infallible, DiskError> {
         let tick = self.config.tick;
         loop {
             let due = self.runtime.now() + tick;
             self.runtime.sleep(tick).await;
             let late_ticks = self.runtime.now().saturating_sub(due).div_duration_f32(tick) as u64;
             self.with(|node| node.tick(late_ticks));
+            if self.with(|node| node.has_gone_back()) == Some(true) {
+                self.disk.set_note(log_name(self.log), &[]);
+                return Err(DiskError("the machine has been put back to an earlier state".into()));
+            }
         }
     }
 

@@ -72,6 +72,8 @@ pub struct Node {
     stranger: Option<(usize, u64)>,
     /// Where a leader's log contradicts what is committed here. The voter then keeps its copy, and takes no more part.
     contradicted_at: Option<Position>,
+    /// Whether a peer has heard this start at a later tick, as after a virtual machine is put back with its memory.
+    has_gone_back: bool,
     /// Messages that promise something, with their seats and the batches that they wait for.
     held: VecDeque<(u64, usize, Body)>,
     outbox: Vec<(Address, Envelope)>,
@@ -116,6 +118,7 @@ impl Node {
             batch_begun_at: None,
             stranger: None,
             contradicted_at: None,
+            has_gone_back: false,
             held: VecDeque::new(),
             outbox: Vec::new(),
             has_news_for_followers: false,
@@ -145,6 +148,11 @@ impl Node {
     /// Whether it has caught up with a leader since its start, and so may answer readers.
     pub fn serves_readers(&self) -> bool {
         self.standing().is_sure() && self.led_term.is_some() && self.origin() != 0 && self.contradicted_at.is_none()
+    }
+
+    /// If so, it is not sure whatever it believes, and must start again without its note.
+    pub fn has_gone_back(&self) -> bool {
+        self.has_gone_back
     }
 
     pub fn allow_founding(&mut self) {
@@ -420,7 +428,7 @@ impl Node {
     }
 
     fn is_silenced(&self) -> bool {
-        self.is_stuck() || self.contradicted_at.is_some()
+        self.is_stuck() || self.contradicted_at.is_some() || self.has_gone_back
     }
 
     fn others(&self) -> impl Iterator<Item = usize> + use<> {

@@ -33,7 +33,8 @@ impl Node {
             self.stranger = Some((from.seat, self.now));
             return false;
         }
-        true
+        self.has_gone_back = envelope.to_start == self.start && envelope.echo > self.now;
+        !self.has_gone_back
     }
 
     /// Whether it is from the start that this voter talks to in that seat, and for this start.

@@ -256,3 +256,41 @@ fn an_operator_can_vouch_for_the_disk_that_a_quorum_lacks() {
     cluster.assert_nothing_lost(1);
     assert!(matches!(cluster.status(2).standing, Standing::Sure { .. }));
 }
+
+#[test]
+fn a_voter_that_has_been_put_back_with_its_memory_starts_again_in_doubt() {
+    let mut cluster = Cluster::new(5);
+    let mut from_later = cluster.overhear(0, 2);
+    from_later.echo += 1000;
+    cluster.split(&[2]);
+    cluster.voter(2).groups[LOG].with(|node| node.receive(from_later));
+    cluster.run(ms(1000));
+    assert_eq!((cluster.status(2).standing, cluster.status(2).problem), (Standing::InDoubt, None));
+    cluster.assert_nothing_lost(1);
+}
+
+#[test]
+fn any_two_bad_disks_are_survived_in_a_power_cut_after_which_all_come_up() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::stopped(5, seed).started();
+        let world = cluster.world.clone();
+        let mut order = Vec::from_iter(0..5);
+        fastrand::Rng::with_seed(seed).shuffle(&mut order);
+        let old = Vec::from_iter((0..5).map(|machine| cluster.copy_disk(machine)));
+        // The two that are harmed are among the three that have the last records.
+        cluster.split(&order[3..]);
+        cluster.fill(1 + world.below(10) as usize);
+        (0..5).for_each(|machine| cluster.cut_power(machine));
+        for machine in order[..2].iter().copied() {
+            cluster.disk(machine).contents =
+                if world.below(3) == 0 { Contents::default() } else { old[machine].clone() };
+        }
+        cluster.heal();
+        order.rotate_left(world.below(5) as usize);
+        for machine in order {
+            cluster.start(machine);
+            cluster.run(ms(world.below(1500)));
+        }
+        cluster.assert_nothing_lost(1);
+    }
+}

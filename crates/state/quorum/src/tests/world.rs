@@ -20,9 +20,12 @@ use crate::wire::{ENVELOPE, Envelope};
 /// Says whether a message between voters arrives.
 pub type Filter = Box<dyn Fn(&Envelope) -> bool + Send>;
 
+/// What happens in a process once it is not paused.
+type Arrive = Box<dyn FnOnce(&Arc<Process>) + Send>;
+
 enum Event {
     Wake(Waker),
-    Arrival(Arc<Process>, Box<dyn FnOnce(&Arc<Process>) + Send>),
+    Arrival(Arc<Process>, Arrive),
 }
 
 #[derive(Default)]
