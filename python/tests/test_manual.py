@@ -50,7 +50,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
     [[time_of_use]] = client.query(f"SELECT DISTINCT time_min FROM links WHERE subscriber = {SECOND}").rows
     assert NOW - 4 * DAY < time_of_use <= NOW - 3 * DAY
 
-    [rule] = re.findall(r"--where '(.*)'", page)
+    [rule] = re.findall(r"--when '([^']*)'", page)
     events = client.alerts_where(rule)
     client.write(Insert(FAR, callee, time=NOW, duration=0) for callee in range(200))
     told = next(event for event in events if isinstance(event, Alerts))

@@ -26,8 +26,8 @@ pub(super) struct Entry {
     pub opened: Moment,
     /// As it was first sent.
     pub alert: Alert,
-    /// Whether the number was flagged then, and whether cleared.
-    mark: (bool, bool),
+    /// The number's, at that time.
+    marks: Marks,
     /// It has made no call after this time, and the alert is no younger.
     active_until: Time,
     /// The checksum of its calls when that was last raised.
@@ -53,17 +53,32 @@ pub(super) enum Closing {
     Quiet,
 }
 
-impl Entry {
-    /// The number's `standing` may be later than its alert, whose own marks are then the better word.
-    pub fn open(rule: &str, opened: Moment, mut alert: Alert, standing: &Standing<Alert>) -> Self {
+/// What analysts have said of a number.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Marks {
+    flagged: bool,
+    cleared: bool,
+}
+
+impl Marks {
+    pub fn of(standing: &Standing<Alert>) -> Self {
+        Self { flagged: standing.flagged, cleared: standing.cleared }
+    }
+
+    /// A score's alerts have them, as of their own superstep.
+    pub fn in_alert(alert: &Alert) -> Option<Self> {
         let noted = |column| alert.get(column).and_then(Value::as_bool);
-        let mark = (noted("flagged").unwrap_or(standing.flagged), noted("cleared").unwrap_or(standing.cleared));
+        Some(Self { flagged: noted("flagged")?, cleared: noted("cleared").unwrap_or(false) })
+    }
+}
+
+impl Entry {
+    pub fn open(rule: &str, opened: Moment, mut alert: Alert, marks: Marks) -> Self {
         let id = format!("{rule}:{}:{}", super::number_of(&alert), opened.cutoff);
         alert.insert("alert_id".into(), id.into());
         alert.insert("alert_state".into(), "open".into());
         alert.insert("alert_time".into(), opened.time.into());
-        let active_until = standing.calls.map_or(0, |calls| calls.latest_max).max(opened.time);
-        Self { stage: Stage::Unsent, opened, alert, mark, active_until, calls: standing.calls.map(|it| it.checksum) }
+        Self { stage: Stage::Unsent, opened, alert, marks, active_until: opened.time, calls: None }
     }
 
     /// Takes in how its number stands at some stream time, and says if that closes it.
@@ -71,7 +86,7 @@ impl Entry {
         if let Some(calls) = standing.calls.filter(|calls| self.calls != Some(calls.checksum)) {
             (self.calls, self.active_until) = (Some(calls.checksum), self.active_until.max(calls.latest_max));
         }
-        if (standing.flagged, standing.cleared) != self.mark {
+        if Marks::of(standing) != self.marks {
             Some(Closing::Mark)
         } else if standing.until {
             Some(Closing::Until)
@@ -107,13 +122,13 @@ mod tests {
 
     fn opened(standing: &Standing<Alert>) -> Entry {
         let moment = Moment { cluster: None, superstep: 1, cutoff: 3, time: 100 };
-        Entry::open("high", moment, standing.subscriber.clone(), standing)
+        Entry::open("high", moment, standing.subscriber.clone(), Marks::of(standing))
     }
 
     #[test]
     fn an_alert_that_no_longer_matches_closes_a_day_after_its_last_call_though_that_is_kept_only_to_the_day() {
         let mut entry = opened(&standing(true, 100, 1));
-        assert_eq!(entry.review(&standing(true, QUIET, 1), 9 * QUIET), None, "it still matches");
+        assert_eq!(entry.review(&standing(true, 100, 1), 9 * QUIET), None, "it still matches");
         assert_eq!(entry.review(&standing(false, 500, 2), 500), None);
         assert_eq!(entry.review(&standing(false, QUIET, 2), QUIET + 499), None);
         assert_eq!(entry.review(&standing(false, QUIET, 2), QUIET + 500), Some(Closing::Quiet));

@@ -18,17 +18,21 @@ use tidewater_model::hash::checksum;
 use tidewater_model::{Position, Superstep, Time, VertexId};
 
 use super::matches::all_matches;
-use super::open::{Closing, Entry, Moment, Stage};
+use super::open::{Closing, Entry, Marks, Moment, Stage};
 use super::{Alert, AlertFeed, Kept, Outlet, Record, Watched, json, number_of};
 use crate::{Error, Figures, persist};
 
 const REVIEW_PAUSE_MIN: Duration = Duration::from_secs(1);
-/// However many alerts are open, reviews take no more than about a tenth of the time.
+/// New alerts wait for a review, so after this long it leaves the rest of the open ones to the next.
+const REVIEW_TIME: Duration = Duration::from_millis(100);
+/// However slow they are, reviews take no more than about a tenth of the time.
 const REVIEW_PAUSE_FACTOR: u32 = 10;
 /// Listing the rules costs an append to the control log.
 const RULE_CHECK_EVERY: Duration = Duration::from_secs(10);
 const REASONS_AT_ONCE: usize = 4;
 const CONTACTS_OF_A_REASON: usize = 5;
+
+type Review = Stamped<Standings<Alert>>;
 
 pub(super) async fn run(
     feed: &AlertFeed,
@@ -91,7 +95,7 @@ impl<O: Outlet> Relay<'_, O> {
         let after = self.begin(after, is_first).await?;
         tracing::info!("sending the alerts after {after}");
         let mut alerts = self.client.resume_alerts(interest, after);
-        let (mut unsent, mut reviews) = (None::<AlertEvent<Alert>>, VecDeque::new());
+        let (mut unsent, mut reviews, mut unreviewed) = (None::<AlertEvent<Alert>>, VecDeque::new(), Vec::new());
         let (mut next_review, mut next_rule_check) = (Instant::now(), Instant::now() + RULE_CHECK_EVERY);
         loop {
             let event = match alerts.next().await {
@@ -123,10 +127,8 @@ impl<O: Outlet> Relay<'_, O> {
             self.close(&mut reviews, place.superstep, place.cluster, &subject).await?;
             if reviews.is_empty() && !is_delayed && Instant::now() >= next_review {
                 let began = Instant::now();
-                let open = self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Open).map(|(&id, _)| id);
-                reviews = self.standings(&Vec::from_iter(open), &subject).await?.into();
+                reviews = self.review(&mut unreviewed, &subject).await?;
                 next_review = began + REVIEW_PAUSE_MIN.max(REVIEW_PAUSE_FACTOR * began.elapsed());
-                self.figures.open_alerts.set(reviews.iter().map(|it| it.value.numbers.len() as i64).sum());
             }
             if Instant::now() >= next_rule_check {
                 if stored_rule(self.feed, &self.client).await? != self.stored {
@@ -224,18 +226,44 @@ impl<O: Outlet> Relay<'_, O> {
     /// Opens the alerts of those numbers that have none.
     async fn open(&mut self, moment: Moment, mut alerts: Vec<Alert>, subject: &Subject) -> Result<(), Error> {
         alerts.retain(|alert| !self.entries.contains_key(&number_of(alert)));
-        let (numbers, rule) = (Vec::from_iter(alerts.iter().map(number_of)), self.feed.watched.name());
-        let mut standings = self.standings(&numbers, subject).await?;
-        while standings.is_empty() && !numbers.is_empty() {
-            // These alerts are the old cluster's, and the gap that follows has them reviewed.
+        let rule = self.feed.watched.name().unwrap_or("threshold");
+        for alerts in alerts.chunks(CHECKED_IDS_MAX) {
+            let numbers = Vec::from_iter(alerts.iter().map(number_of));
+            for (alert, mark) in alerts.iter().zip(self.marks(alerts, subject).await?) {
+                self.entries.insert(number_of(alert), Entry::open(rule, moment, alert.clone(), mark));
+            }
+            self.keep(&numbers).await?;
+            self.send_openings(&numbers).await?;
+        }
+        Ok(())
+    }
+
+    /// They must be known before an alert is sent, since its reader may mark the number at once.
+    async fn marks(&mut self, alerts: &[Alert], subject: &Subject) -> Result<Vec<Marks>, Error> {
+        if let Some(marks) = alerts.iter().map(Marks::in_alert).collect() {
+            return Ok(marks);
+        }
+        loop {
+            if let Some(standings) = self.standings(&Vec::from_iter(alerts.iter().map(number_of)), subject).await? {
+                return Ok(standings.value.numbers.iter().map(Marks::of).collect());
+            }
+            // These alerts are the old cluster's, and after the gap they are reviewed like any others.
             self.client = self.client.anew();
-            standings = self.standings(&numbers, subject).await?;
         }
-        for (alert, standing) in alerts.into_iter().zip(standings.iter().flat_map(|it| &it.value.numbers)) {
-            self.entries.insert(number_of(&alert), Entry::open(rule.unwrap_or("threshold"), moment, alert, standing));
+    }
+
+    /// Asks about the next of the open alerts, and once all have had their turn, begins again.
+    async fn review(&self, unreviewed: &mut Vec<VertexId>, subject: &Subject) -> Result<VecDeque<Review>, Error> {
+        if unreviewed.is_empty() {
+            unreviewed.extend(self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Open).map(|(&id, _)| id));
+            self.figures.open_alerts.set(unreviewed.len() as i64);
         }
-        self.keep(&numbers).await?;
-        self.send_openings(&numbers).await
+        let (began, mut reviews) = (Instant::now(), VecDeque::new());
+        while !unreviewed.is_empty() && began.elapsed() < REVIEW_TIME {
+            let numbers = unreviewed.split_off(unreviewed.len().saturating_sub(CHECKED_IDS_MAX));
+            reviews.extend(self.standings(&numbers, subject).await?);
+        }
+        Ok(reviews)
     }
 
     async fn send_openings(&mut self, numbers: &[VertexId]) -> Result<(), Error> {
@@ -268,7 +296,7 @@ impl<O: Outlet> Relay<'_, O> {
     /// Carries out the reviews up to a superstep. A closing is sent before it is kept, since its repeat does no harm.
     async fn close(
         &mut self,
-        reviews: &mut VecDeque<Stamped<Standings<Alert>>>,
+        reviews: &mut VecDeque<Review>,
         through: Superstep,
         cluster: Option<ClusterId>,
         subject: &Subject,
@@ -298,20 +326,12 @@ impl<O: Outlet> Relay<'_, O> {
         Ok(())
     }
 
-    /// There are none if the cluster has been restored meanwhile.
-    async fn standings(
-        &self,
-        numbers: &[VertexId],
-        subject: &Subject,
-    ) -> Result<Vec<Stamped<Standings<Alert>>>, Error> {
-        let mut all = Vec::new();
-        for numbers in numbers.chunks(CHECKED_IDS_MAX) {
-            match persist(|| self.client.check_rule(&subject.conditions, numbers, Wanted::LATEST)).await {
-                Err(tidewater_client::Error::OtherCluster { .. }) => return Ok(Vec::new()),
-                standings => all.push(standings?),
-            }
+    /// `None` if the cluster has been restored meanwhile.
+    async fn standings(&self, numbers: &[VertexId], subject: &Subject) -> Result<Option<Review>, Error> {
+        match persist(|| self.client.check_rule(&subject.conditions, numbers, Wanted::LATEST)).await {
+            Err(tidewater_client::Error::OtherCluster { .. }) => Ok(None),
+            standings => Ok(Some(standings?)),
         }
-        Ok(all)
     }
 
     async fn keep(&self, numbers: &[VertexId]) -> Result<(), Error> {
