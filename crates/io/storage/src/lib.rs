@@ -3,13 +3,14 @@
 //! Everything here takes a tokio [`Handle`] and does its waiting there or on threads of its own, so the futures may be
 //! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
 
+mod disk;
 mod folder;
 pub mod kafka;
 mod reserve;
 mod store;
 mod tail;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use tidewater_host::{Log, LogError};
 use tokio::runtime::Handle;
 
+pub use disk::FolderDisk;
 pub use folder::{FolderLog, FolderWitnessDisk};
 pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
@@ -49,16 +51,42 @@ pub enum LogSpec {
     Folder(PathBuf),
     /// In Kafka topics, which [`KafkaSpec::prepare`] makes.
     Kafka(KafkaSpec),
+    /// On the coordinators' disks, a copy on each.
+    Replicated(LogLabel),
+}
+
+/// Tells a cluster's replicated logs from those that they have replaced. Its first ones have an empty label.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogLabel(String);
+
+impl LogLabel {
+    /// Where a coordinator with this `dir` keeps its copy.
+    pub fn folder_in(&self, dir: &Path) -> PathBuf {
+        dir.join(if self.0.is_empty() { "log".into() } else { format!("log-{}", self.0) })
+    }
+
+    /// The label as it was written.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
 }
 
 impl FromStr for LogSpec {
     type Err = OpenError;
 
     fn from_str(text: &str) -> Result<Self, OpenError> {
+        let is_plain = |label: &str| {
+            (1..=64).contains(&label.len()) && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        };
         match text.split_once("://") {
+            None if text == "replicated" => Ok(Self::Replicated(LogLabel::default())),
+            Some(("replicated", label)) if is_plain(label) => Ok(Self::Replicated(LogLabel(label.into()))),
+            Some(("replicated", _)) => {
+                Err(OpenError::new(format!("the log {text:?}"), "its label must be 1 to 64 of A-Za-z0-9-"))
+            }
             None if !text.is_empty() => Ok(Self::Folder(text.into())),
             Some(("kafka", _)) => text.parse().map(Self::Kafka),
-            _ => Err(OpenError::new(format!("the log {text:?}"), "give a folder or kafka://HOST:PORT")),
+            _ => Err(OpenError::new(format!("the log {text:?}"), "give replicated, a folder or kafka://HOST:PORT")),
         }
     }
 }
@@ -70,6 +98,7 @@ pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn 
         LogSpec::Folder(folder) if name == "control" => Ok(Arc::new(FolderLog::mirrored(&folder.join(name), runtime)?)),
         LogSpec::Folder(folder) => Ok(Arc::new(FolderLog::open(&folder.join(name), runtime)?)),
         LogSpec::Kafka(kafka) => Ok(Arc::new(kafka::KafkaLog::open(kafka, name, runtime)?)),
+        LogSpec::Replicated(_) => Err(OpenError::new("the replicated log", "only the coordinators can open it")),
     }
 }
 
