@@ -9,8 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site::SiteError;
 use tidewater_command::fatal::{Fatal, fatal};
-use tidewater_host::{Address, Host, Lanes, LogError, MemoryWitnessDisk};
+use tidewater_host::{Address, Host, Lanes, Log, LogError, LogName, MemoryWitnessDisk, Runtime};
 use tidewater_protocol::site::Site;
+use tidewater_quorum::Client;
 use tidewater_settings::{Endpoint, Security, Settings, required};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
@@ -19,6 +20,8 @@ use tokio::task::spawn_blocking;
 
 /// How long a command that somebody is watching waits for Kafka to answer.
 pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
+/// The same for the seats of a replicated log.
+const SEATS_PATIENCE: Duration = Duration::from_secs(30);
 /// How often a node that waits says what for.
 pub const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -29,16 +32,34 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
 
 /// The same for a worker, which may compute on several threads.
 pub fn host_with_lanes(settings: &Settings, disk: Option<&Path>, lanes: Lanes) -> Result<Host> {
+    open_host(settings, disk, lanes, None)
+}
+
+/// The same for a coordinator, which reads from its own `seat` if the log is replicated.
+pub fn host_beside(seat: Option<usize>, settings: &Settings) -> Result<Host> {
+    open_host(settings, None, Lanes::in_turn(1), seat)
+}
+
+fn open_host(settings: &Settings, disk: Option<&Path>, lanes: Lanes, seat: Option<usize>) -> Result<Host> {
     let io = Handle::current();
-    let log = required(&settings.cluster.log, "cluster", "log")?;
     let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
+    let runtime: Arc<dyn Runtime> =
+        Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?.with_lanes(lanes));
+    let open = |name: LogName, folder: &str| -> Result<Arc<dyn Log>> {
+        let log = required(&settings.cluster.log, "cluster", "log")?;
+        let LogSpec::Replicated(label) = &**log else { return Ok(open_log(log, folder, &io)?) };
+        // With connections of its own, no heartbeat and no control record waits behind updates.
+        let (seats, network) = (settings.cluster.seats()?, Arc::new(TcpNetwork::new(identity(settings)?)));
+        let client = Client::new(label.as_str(), seats, name, Arc::clone(&runtime), network, getrandom::u64()?);
+        Ok(Arc::new(seat.into_iter().fold(client, Client::preferring)))
+    };
     Ok(Host {
-        runtime: Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?.with_lanes(lanes)),
         network: Arc::new(TcpNetwork::new(identity(settings)?)),
-        updates: open_log(log, "updates", &io)?,
-        control: open_log(log, "control", &io)?,
+        updates: open(LogName::Updates, "updates")?,
+        control: open(LogName::Control, "control")?,
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
         witness: Arc::new(MemoryWitnessDisk::default()),
+        runtime,
         store,
     })
 }
@@ -60,6 +81,16 @@ pub async fn await_log(settings: &Settings) -> Result<()> {
     }
 }
 
+/// Connects a command that somebody is watching to the logs that it is to fill.
+pub async fn connect_to_new_logs(settings: &Settings) -> Result<Control> {
+    let host = host(settings, None)?;
+    if !matches!(settings.cluster.log.as_deref(), Some(LogSpec::Replicated(_))) {
+        return Ok(Control::connect(&host).await?);
+    }
+    let connected = tokio::time::timeout(SEATS_PATIENCE, Control::connect(&host)).await;
+    Ok(connected.context("the replicated log does not answer; start every coordinator on it, with --log-only")??)
+}
+
 /// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.
 pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
     let LogSpec::Kafka(kafka) = log else { return Ok(()) };
@@ -79,6 +110,7 @@ pub async fn ensure_own_topics(settings: &Settings, control: &Control) -> Result
     let logs = match &**required(&settings.cluster.log, "cluster", "log")? {
         LogSpec::Kafka(topics) => format!("the topics at {topics}"),
         LogSpec::Folder(folder) => format!("the logs in {}", folder.display()),
+        LogSpec::Replicated(_) => "the coordinators' logs".into(),
     };
     let own = logged_name(settings);
     let logged = control.name(&own).await?;
@@ -93,10 +125,8 @@ pub async fn ensure_own_topics(settings: &Settings, control: &Control) -> Result
 
 /// Where these settings say that the rest of the cluster is.
 pub fn site(settings: &Settings) -> Result<Site> {
-    let coordinator = |Endpoint(address): &Endpoint| {
-        let is_local =
-            address.starts_with("localhost:") || address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
-        if is_local { format!("{address} on {}", host_name()) } else { address.to_string() }
+    let coordinator = |endpoint @ Endpoint(address): &Endpoint| {
+        if endpoint.is_loopback() { format!("{address} on {}", host_name()) } else { address.to_string() }
     };
     let store = match &**required(&settings.cluster.store, "cluster", "store")? {
         StoreSpec::Folder(folder) => std::path::absolute(folder)?.display().to_string(),
@@ -202,7 +232,8 @@ fn advertised(bound: SocketAddr, advertise: Option<&str>) -> Result<Address> {
     Ok(endpoint.parse::<Endpoint>().map_err(anyhow::Error::msg).context("cannot use --advertise")?.0)
 }
 
-fn identity(settings: &Settings) -> Result<Identity> {
+/// What a node shows others, and asks of them.
+pub fn identity(settings: &Settings) -> Result<Identity> {
     Ok(Identity { cluster: cluster_name(settings), tls: tls(&settings.security).map_err(fatal)? })
 }
 

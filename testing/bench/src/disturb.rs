@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use sysinfo::Signal;
-use tidewater_client::{Export, ExportOptions, Status, Wanted};
+use tidewater_client::{Export, ExportOptions, SeatStatus, Status, Wanted};
 use tokio::time::{sleep, timeout_at};
 
 use crate::plan::{Harm, Start};
@@ -27,7 +27,12 @@ pub(crate) struct Injected {
 
 /// Whether there is something of this name to harm.
 pub(crate) fn has_target(state: &SessionState, target: &str) -> bool {
-    state.processes().find(if matches!(target, "leader" | "replica") { "worker" } else { target }).is_some()
+    let role = match target {
+        "leader" | "replica" => "worker",
+        "log-leader" | "log-follower" => "coordinator",
+        name => name,
+    };
+    state.processes().find(role).is_some()
 }
 
 /// Injects a plan's faults, and returns them in its order. One that waits for healing follows the one before it, and
@@ -56,12 +61,15 @@ pub(crate) async fn inject(
     Ok(try_join_all(series).await?.into_iter().flatten().collect())
 }
 
-/// Waits until every replica is in step, with as many workers as it had when the cluster was `whole`.
+/// Waits until every replica is in step, with as many workers as it had when the cluster was `whole`, and every seat of
+/// the log is at work.
 async fn await_healing(state: &SessionState, whole: &Status) {
     let mut steady = (state.now(), Vec::new());
     while state.now() < steady.0 + HEALED_SPAN {
         sleep(SECOND / 4).await;
-        let replicas = state.client().status(Wanted::LATEST).await.map(|it| it.value.replicas).unwrap_or_default();
+        let status = state.client().status(Wanted::LATEST).await.map(|it| it.value).ok();
+        let is_log_whole = |status: &Status| status.log.as_ref().is_none_or(|log| log.warning.is_none());
+        let replicas = status.filter(is_log_whole).map(|it| it.replicas).unwrap_or_default();
         let epochs = Vec::from_iter(replicas.iter().map(|replica| replica.epoch));
         let mut pairs = replicas.iter().zip(&whole.replicas);
         let is_whole =
@@ -129,6 +137,13 @@ async fn victims(state: &SessionState, target: &str) -> Result<(Vec<Node>, Strin
             "leader" => members.into_iter().find(|node| names.first() == Some(&&node.name)),
             _ => members.pop(),
         }
+    } else if matches!(target, "log-leader" | "log-follower") {
+        let seats = state.client().status(Wanted::LATEST).await?.value.log.ok_or_else(missing)?.seats;
+        let is_meant = |seat: &SeatStatus| match target {
+            "log-leader" => seat.leads.iter().any(|log| log == "updates"),
+            _ => seat.leads.is_empty(),
+        };
+        seats.iter().position(is_meant).and_then(|seat| state.processes().find(&format!("coordinator-{seat}")))
     } else {
         state.processes().find(target)
     };

@@ -134,7 +134,8 @@ impl FromStr for EarlierRun {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
     /// A node's name, or its start, such as `gateway`, for the last of that kind. `worker`, `leader` and `replica` mean
-    /// one worker, the leader and all the workers of the replica that is answering at the time.
+    /// one worker, the leader and all the workers of the replica that is answering at the time. `log-leader` is the
+    /// coordinator that leads a replicated update log, and `log-follower` one that leads neither log.
     pub target: String,
     /// When.
     pub start: Start,

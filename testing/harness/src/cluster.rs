@@ -141,6 +141,26 @@ fn choose_programs(options: &[&str]) -> bool {
         || files.any(|text| text.contains("programs =") || text.contains("model ="))
 }
 
+/// Whether `TIDEWATER_TEST_LOG=replicated` asks for every cluster to run on the replicated log.
+pub fn is_log_replicated() -> bool {
+    std::env::var("TIDEWATER_TEST_LOG").is_ok_and(|log| log == "replicated")
+}
+
+/// With [`is_log_replicated`], three seats take the place of the default log, and five that of the folder's Kafka.
+fn on_chosen_log<'a>(options: &[&'a str]) -> Vec<&'a str> {
+    let mut options = options.to_vec();
+    let (replacement, at) =
+        (["--log=replicated", "--coordinators=5"], options.iter().position(|it| it.starts_with("--log")));
+    match at.map(|at| (at, &options[at..])) {
+        _ if !is_log_replicated() => {}
+        None => options.push(replacement[0]),
+        Some((at, ["--log=kafka", ..])) => drop(options.splice(at..=at, replacement)),
+        Some((at, ["--log", "kafka", ..])) => drop(options.splice(at..=at + 1, replacement)),
+        Some(_) => {}
+    }
+    options
+}
+
 fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
     // Most tests expect `fraud`'s results, which can be worked out by hand and do not change with a model.
     let is_restored = dir.join("data/restored-settings.toml").exists();
@@ -155,7 +175,7 @@ fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
             .env("TIDEWATER_TAKE_OLD_CALLS", "true")
             .args(["up", "--port", &port, "--dir"])
             .arg(dir)
-            .args(options)
+            .args(on_chosen_log(options))
             .args(programs),
     )
 }

@@ -6,6 +6,7 @@ mod distinct;
 mod evidence;
 mod health;
 mod inquiries;
+mod log;
 mod marks;
 mod problem;
 mod query;
@@ -29,6 +30,7 @@ pub use inquiries::{
     Lookup, NEIGHBOURS_MAX, Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts,
     SubscriberActivity, Suspects,
 };
+pub use log::{LogStatus, SeatState, SeatStatus};
 pub use marks::{MarkDetails, Marked};
 pub use problem::{Conflict, Problem};
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Bounds, ClusterId, Window};
 use utoipa::ToSchema;
 
-use crate::{Health, LastBackup, Orders, Skipped};
+use crate::{Health, LastBackup, LogStatus, Orders, Skipped};
 
 /// The state of the cluster at one superstep. Counters start again with each epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -57,6 +57,9 @@ pub struct Status {
     /// Each zone that has a node at work, as of a few seconds ago. It is empty if no worker has a zone.
     #[serde(default)]
     pub zones: Vec<ZoneStatus>,
+    /// The copies of the log, if the coordinators keep it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<LogStatus>,
     /// How many epochs have had results that differed from another replica's, in the cluster's whole life.
     pub differences: usize,
     /// Counts the recoveries, from 1.

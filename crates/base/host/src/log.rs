@@ -4,6 +4,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidewater_model::Position;
 
+use crate::Address;
+
 /// The largest record that a log takes.
 pub const RECORD_BYTES_MAX: usize = 2 << 20;
 
@@ -66,6 +68,30 @@ pub trait Log: Send + Sync {
     async fn copies(&self) -> Option<LogCopies> {
         None
     }
+
+    /// What each of its seats says of itself, if the cluster replicates it.
+    async fn seats(&self) -> Option<Vec<LogSeat>> {
+        None
+    }
+}
+
+/// One coordinator's copy of a replicated log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogSeat {
+    /// Where the other nodes reach it.
+    pub address: Address,
+    /// If not, nothing else is known of it.
+    pub answers: bool,
+    /// The group of machines that may all be lost at once, if it has been given one.
+    pub zone: Option<String>,
+    /// Whether it is known to have forgotten nothing, and keeps up with the leader if there is one.
+    pub is_confirmed: bool,
+    /// Whether it orders the records.
+    pub leads: bool,
+    /// How many durable records it lacks.
+    pub behind: u64,
+    /// Why its disk takes no records.
+    pub problem: Option<String>,
 }
 
 /// The copies of a log that are in sync.

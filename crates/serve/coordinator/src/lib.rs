@@ -64,6 +64,7 @@ use crate::garbage_collector::GarbageCollector;
 use crate::limits::node::{COLLECTION_INTERVAL, MEETING_TICK, STATUS_INTERVAL, TICK, TRIAL_PAUSE};
 use crate::meeting_scheduler::MeetingScheduler;
 use crate::membership::{Decision, Membership};
+pub use crate::provenance::find_cluster_in_store;
 use crate::roster::Target;
 use crate::service::CoordinatorState;
 pub use crate::settings::DateSettings;

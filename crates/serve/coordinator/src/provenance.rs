@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::first_appended;
 use tidewater_host::{Host, LogError};
 use tidewater_model::{ClusterId, Record};
 use tidewater_protocol::anchor::Anchors;
@@ -41,7 +42,8 @@ fn is_blank(control: &Control) -> Result<bool, CoordinatorError> {
     })
 }
 
-async fn find_cluster_in_store(host: &Host) -> Option<ClusterId> {
+/// A cluster that has used the store, if any has. It waits through any outage.
+pub async fn find_cluster_in_store(host: &Host) -> Option<ClusterId> {
     let mut next_warning = Duration::ZERO;
     loop {
         match try_join(host.store.list(FOLDER), Anchors::list(&*host.store)).await {
@@ -62,13 +64,8 @@ async fn find_cluster_in_store(host: &Host) -> Option<ClusterId> {
 /// A log that is trimmed or damaged is left to the leader, which halts on it.
 async fn begins_with_restore(host: &Host) -> bool {
     loop {
-        let first = match host.updates.end_hint().await {
-            Ok(0) => return false,
-            Ok(_) => host.updates.read_after(0).next().await,
-            Err(error) => Err(error),
-        };
-        match first {
-            Ok(entry) => return Record::decode(&entry.payload) == Ok(Record::Restored),
+        match first_appended(&*host.updates, 0).await {
+            Ok(first) => return first.is_some_and(|payload| Record::decode(&payload) == Ok(Record::Restored)),
             Err(LogError::Unavailable(_)) => host.runtime.sleep(RETRY_PAUSE).await,
             Err(_) => return false,
         }

@@ -21,16 +21,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
-    let authority = Authority::new(Duration::from_hours(24 * days))?;
-    let (node, gateway) = (authority.node()?, authority.gateway(hosts).context("cannot use those --hosts")?);
-    let files = [
-        ("authority.pem", authority.certificate()),
-        ("node.pem", &node.certificate),
-        ("node.key", &node.key),
-        ("gateway.pem", &gateway.certificate),
-        ("gateway.key", &gateway.key),
-    ];
-
+    let files = issue(hosts, days)?;
     fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     let out = out.canonicalize()?;
     if let Some((name, _)) = files.iter().find(|(name, _)| out.join(name).exists()) {
@@ -47,4 +38,17 @@ pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
     println!("node_certificate = {}", path("node.pem"));
     println!("node_key = {}", path("node.key"));
     Ok(())
+}
+
+/// The name and the content of each file, from a new authority. Clients will know the gateways as `hosts`.
+pub fn issue(hosts: Vec<String>, days: u64) -> Result<[(&'static str, String); 5]> {
+    let authority = Authority::new(Duration::from_hours(24 * days))?;
+    let (node, gateway) = (authority.node()?, authority.gateway(hosts).context("cannot use those --hosts")?);
+    Ok([
+        ("authority.pem", authority.certificate().into()),
+        ("node.pem", node.certificate),
+        ("node.key", node.key),
+        ("gateway.pem", gateway.certificate),
+        ("gateway.key", gateway.key),
+    ])
 }

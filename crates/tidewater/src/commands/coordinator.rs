@@ -1,5 +1,6 @@
 //! `tidewater coordinator`: decides which workers make up the cluster, or stands by to.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -12,15 +13,17 @@ use tidewater_cluster::site;
 use tidewater_command::fatal::fatal;
 use tidewater_compute::Catalog;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, DateSettings, FAILURE_TIMEOUT_MIN};
-use tidewater_host::{Address, Host};
+use tidewater_host::{Address, Host, Watched, race};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_records::Numbering;
 use tidewater_settings::{self as settings, Settings};
-use tidewater_storage::FolderWitnessDisk;
+use tidewater_storage::{FolderWitnessDisk, LogSpec};
 
+use super::convert::Drafter;
 use super::rebuild::disks::{self, DiskService};
 use crate::monitoring::{self, gauge};
 use crate::node;
+use crate::seat::{Seat, SeatThreads};
 use crate::supervisor::stop_requested;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,13 +41,24 @@ pub struct Arguments {
     region: Option<settings::Written<Numbering>>,
     /// If most coordinators have lost their disks, take the logs as they are, though they may lack acknowledged writes
     ///
-    /// Give it for one start only. It is needed for a return to a cold copy that lacks the coordinators' folders.
+    /// Give it for one start only. It is needed for a return to a cold copy that lacks the coordinators' folders. With a
+    /// replicated log it is also your word that this disk has not gone back, for when too few others run to confirm that.
     #[arg(long)]
     accept_loss: bool,
+    /// Keep the replicated log, and do nothing else. `tidewater restore` and `rebuild` need that for their new logs
+    #[arg(long, conflicts_with = "await_conversion")]
+    log_only: bool,
+    /// Let `tidewater convert` write this coordinator's copy of a replicated log, and do nothing else
+    #[arg(long)]
+    await_conversion: bool,
+    /// Take the seat along if the rest fails. That suits `up`, which then ends the whole cluster and says why
+    #[arg(long, hide = true)]
+    end_on_failure: bool,
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
-    let Arguments { common, coordinator, engine, region, accept_loss } = arguments;
+    let Arguments { common, coordinator, engine, region, accept_loss, log_only, await_conversion, end_on_failure } =
+        arguments;
     let stop = stop_requested()?;
     let gateway = settings::Gateway { region, ..settings::Gateway::default() };
     let settings = common.resolve(Settings { coordinator, engine, gateway, ..Settings::default() })?;
@@ -63,12 +77,29 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     }
     settings.engine.ensure_window_to_end().map_err(fatal)?;
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
-    let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
+    let log = match settings.cluster.log.as_deref() {
+        Some(LogSpec::Replicated(label)) => Some((label, SeatThreads::start()?)),
+        _ if log_only || await_conversion => return Err(fatal(anyhow::anyhow!("that needs `log = \"replicated\"`"))),
+        _ => None,
+    };
+    let (server, address) = match log.as_ref().filter(|_| !await_conversion) {
+        Some((_, threads)) => threads.listen(&settings, listen, own.advertise.as_deref())?,
+        None => node::listen(&settings, listen, own.advertise.as_deref())?,
+    };
+    let seat_number = log.as_ref().map(|_| settings.cluster.seat_of(&address)).transpose()?;
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
+    if let Some((label, _)) = log.as_ref().filter(|_| await_conversion) {
+        let drafter = Arc::new(Drafter::open(&dir, label).await?);
+        tracing::info!("waiting on {} for `tidewater convert`", server.address());
+        tokio::select! {
+            never = server.serve(drafter) => match never {},
+            () = stop => return Ok(()),
+        }
+    }
     let engine = settings.engine_with_ids().and_then(|engine| engine.resolve(catalog)).map_err(fatal)?;
     let config = CoordinatorConfig {
         zone: settings.cluster.zone.as_ref().map(ToString::to_string),
-        address,
+        address: address.clone(),
         machine: own.machine.clone().unwrap_or_else(node::host_name),
         replicas: own.replicas.map_or(1, usize::from),
         expected_workers: own.workers.map_or(1, NonZero::get),
@@ -81,7 +112,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     };
     settings.announce_trimming();
     let disk = open_disk(&dir).await?;
-    let host = Host { witness: disk.clone(), ..node::host(&settings, None)? };
+    let host = Host { witness: disk.clone(), ..node::host_beside(seat_number, &settings)? };
     let dates = DateSettings {
         until: settings.engine.until.as_ref().map(|until| until.0),
         take_old_calls: settings.engine.take_old_calls.unwrap_or(false),
@@ -89,18 +120,42 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let coordinator = Coordinator::new(host.clone(), config).with_dates(dates).accepting_loss(accept_loss);
     let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
     let vitals = coordinator.vitals();
-    let coordinating = async {
-        // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
-        node::await_log(&settings).await?;
-        service.pass_others_to(coordinator.service());
-        let control = Control::connect(&host).await?;
-        node::ensure_own_topics(&settings, &control).await?;
-        let site = node::site(&settings)?;
-        site::settle(&site, &control).await.map_err(node::site_failure)?;
-        drop(control);
-        coordinator.at_site(site).run().await.map_err(fatal)
-    };
     tracing::info!("listening on {}", server.address());
+    let (seat, server) = match log {
+        Some((label, threads)) => {
+            let seat = Seat::take(threads, &settings, label, (&address, &dir)).await?;
+            seat.serve(server, Some(service.clone()));
+            if log_only {
+                seat.voter().allow_founding();
+            }
+            if accept_loss {
+                seat.vouch();
+            }
+            (Some(seat), None)
+        }
+        None => (None, Some(server)),
+    };
+    let idleness = Watched::new(log_only.then(|| "it was started with --log-only".to_string()));
+    let coordinating = async {
+        if log_only {
+            return std::future::pending().await;
+        }
+        let Err(error) = coordinate(coordinator, &settings, &host, &service).await;
+        if seat.is_none() || end_on_failure {
+            return error;
+        }
+        // The others may need this seat for every write, and so may whoever mends the cause.
+        tracing::error!("{error:#}. Until it is restarted, this coordinator only keeps its copy of the log");
+        service.pass_others_to(None);
+        idleness.update(|why| *why = Some(format!("it only keeps its copy of the log: {error:#}")));
+        std::future::pending().await
+    };
+    let serving = async {
+        match (&seat, server) {
+            (Some(seat), _) => race(seat.found_if_new(&host), seat.report_trouble()).await,
+            (None, server) => server.expect("only a seat takes it").serve(service.clone()).await,
+        }
+    };
     let metrics = monitoring::serve(own.metrics, |registry| {
         let CoordinatorVitals { is_active, workers_heard, control_position, is_collection_failing, readiness } =
             vitals();
@@ -112,14 +167,32 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         let (size, free) = disk.size_and_free();
         gauge(registry, "coordinator_disk_bytes", "The size of the disk that has its `dir`", size);
         gauge(registry, "coordinator_disk_free_bytes", "How much of that disk is free", free);
-        readiness
+        let of_seat = seat.as_ref().map_or(Ok(()), |seat| seat.describe(registry));
+        idleness.with(|it| it.clone()).map_or(of_seat.and(readiness), Err)
     });
     tokio::select! {
         Err(error) = metrics => Err(error),
-        never = server.serve(service.clone()) => match never {},
-        Err(error) = coordinating => Err(error),
+        never = serving => match never {},
+        error = coordinating => Err(error),
         () = stop => Ok(()),
     }
+}
+
+async fn coordinate(
+    coordinator: Coordinator,
+    settings: &Settings,
+    host: &Host,
+    port: &DiskService,
+) -> Result<Infallible> {
+    // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
+    node::await_log(settings).await?;
+    port.pass_others_to(Some(coordinator.service()));
+    let control = Control::connect(host).await?;
+    node::ensure_own_topics(settings, &control).await?;
+    let site = node::site(settings)?;
+    site::settle(&site, &control).await.map_err(node::site_failure)?;
+    drop(control);
+    coordinator.at_site(site).run().await.map_err(fatal)
 }
 
 /// No two coordinators of a cluster have one address, so none share this folder, and each finds its own after a restart.

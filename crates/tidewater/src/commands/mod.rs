@@ -4,6 +4,7 @@ mod advance;
 mod bench;
 mod certificates;
 mod completions;
+mod convert;
 mod coordinator;
 mod demo;
 mod evidence;
@@ -13,6 +14,7 @@ mod feed;
 mod flag;
 mod gateway;
 mod get;
+mod init;
 mod judge;
 mod kafka;
 mod mark;
@@ -99,6 +101,8 @@ pub enum Command {
     Restore(Box<restore::Arguments>),
     /// Give a cluster new logs when its own have lost updates, from a checkpoint and the coordinators' copies
     Rebuild(Box<rebuild::Arguments>),
+    /// Move a stopped cluster's logs from Kafka or a folder to its coordinators. On one machine, `up` does so itself
+    Convert(Box<convert::Arguments>),
     /// Have a halted cluster go on without the record that it cannot read
     ///
     /// That position of the log then counts as empty for ever: in every recovery, in backups and in `verify`. So first
@@ -146,6 +150,8 @@ pub enum Command {
     Train(Box<train::Arguments>),
     /// Run a whole cluster on this machine
     Up(Box<up::Arguments>),
+    /// Write the settings, certificates and first tokens for a cluster of several machines
+    Init(Box<init::Arguments>),
     /// Run a worker, which holds a part of the graph and computes on it
     Worker(Box<worker::Arguments>),
     /// Run a coordinator, which decides which workers make up the cluster
@@ -189,6 +195,7 @@ impl Command {
             Self::Backup(arguments) => block_on(backup::run(arguments)),
             Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
             Self::Rebuild(arguments) => block_on_this_thread(rebuild::run(*arguments)),
+            Self::Convert(arguments) => block_on_this_thread(convert::run(*arguments)),
             Self::Skip(arguments) => block_on(skip::run(arguments)),
             Self::Sources(arguments) => block_on(sources::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),
@@ -206,6 +213,7 @@ impl Command {
             Self::Run(arguments) => run::run(*arguments, &catalog, &scorers),
             Self::Train(arguments) => train::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
+            Self::Init(arguments) => init::run(*arguments),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
             Self::Gateway(arguments) => block_on(gateway::run(*arguments, catalog, scorers)),

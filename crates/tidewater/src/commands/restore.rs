@@ -10,7 +10,7 @@ use tidewater_backup::restore::{ensure_unused, ensure_window, has_loaded, restor
 use tidewater_cluster::control::Control;
 use tidewater_protocol::control::ControlState;
 use tidewater_settings::{self as settings, Settings, Written};
-use tidewater_storage::StoreSpec;
+use tidewater_storage::{LogSpec, StoreSpec};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -36,9 +36,13 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     ensure_window(&backup, settings.engine.window.as_ref().map(|window| window.0))?;
     let log = settings::required(&settings.cluster.log, "cluster", "log")?;
     node::prepare(log, node::KAFKA_PATIENCE)?;
-    let control = Control::connect(&node::host(&settings, None)?).await?;
+    let control = node::connect_to_new_logs(&settings).await?;
+    let is_replicated = matches!(**log, LogSpec::Replicated(_));
     ensure_unused(&control, &backup).await?;
-    ensure_old_cluster_is_stopped(&control, &settings).await?;
+    // Seats that have unused logs are not the old cluster's, and without its seats that acknowledges nothing.
+    if !is_replicated {
+        ensure_old_cluster_is_stopped(&control, &settings).await?;
+    }
     let earlier_epoch = control.read(ControlState::epoch_number);
     let cluster = restore(&control, &backup, settings.gateway.past.as_ref()).await?;
 
@@ -57,6 +61,9 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
             "If the backup is older than a tenth of the window, live calls may be refused until you have checked the \
              machines' date and run `tidewater advance now`."
         );
+    }
+    if is_replicated {
+        println!("Restart the coordinators without --log-only.");
     }
     if no_wait {
         println!("Start the nodes now. If they have another store than this command had, they will halt.");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
-use tidewater_client::{ProgramInfo, Repairs, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
+use tidewater_client::{LogStatus, ProgramInfo, Repairs, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::{Output, listing, table};
 use tidewater_model::{Until, date};
@@ -39,6 +39,7 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
     };
     output.print(&answer, |answer| {
         let mut parts = vec![overview(answer)];
+        parts.extend(answer.value.log.as_ref().map(by_seat));
         match &answer.value.replicas[..] {
             [] | [_] => parts.extend(workers.then(|| by_worker(&answer.value.workers))),
             replicas => {
@@ -64,7 +65,8 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
     let off = status.programs.iter().filter_map(|program| {
         program.switched_off.as_ref().map(|off| format!("{} is OFF, since it {}", program.name, off.reason))
     });
-    let state = [state].into_iter().chain(status.replicas_warning.clone()).chain(off).join("; ");
+    let log_warning = status.log.as_ref().and_then(|log| log.warning.clone());
+    let state = [state].into_iter().chain(status.replicas_warning.clone()).chain(log_warning).chain(off).join("; ");
     let retired = status.orders.retired.iter().map(|name| format!("; {name} is retired"));
     let left_out = status.left_out.iter().filter(|(name, _)| !status.orders.retired.contains(name));
     let left_out = left_out.map(|(name, why)| format!("; {name} is left out ({why})"));
@@ -136,6 +138,21 @@ fn by_replica(replicas: &[ReplicaStatus]) -> String {
         ]
     });
     table(["replica", "standing", "state", "epoch", "workers", "cutoff", "agreed at", "cut", "memory"], rows)
+}
+
+fn by_seat(log: &LogStatus) -> String {
+    let rows = log.seats.iter().map(|seat| {
+        let state = [seat.state.words()].into_iter().chain(seat.problem.as_deref()).join(": ");
+        [
+            seat.address.clone(),
+            seat.zone.clone().unwrap_or_default(),
+            state,
+            seat.leads.join(", "),
+            seat.behind.to_string(),
+        ]
+    });
+    let seats = table(["coordinator", "zone", "state", "leads", "records behind"], rows);
+    format!("A write is acknowledged once {} of these have it on disk:\n{seats}", log.copies)
 }
 
 fn zones(status: &Status) -> String {

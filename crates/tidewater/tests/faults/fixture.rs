@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 use tidewater_checker::{Check, Plan, Progress, Recorder, Verdict};
-use tidewater_harness::{Cluster, Node, wait_for};
+use tidewater_harness::{Cluster, Node, is_log_replicated, wait_for};
 
 use crate::BINARY;
 use crate::site::CoreShare;
@@ -152,8 +152,9 @@ impl Fixture {
         self.cluster.node(name)
     }
 
-    /// The names of the nodes that have a role.
+    /// The names of the nodes that have a role. On the replicated log, coordinators have those of Kafka's nodes.
     pub fn named(&self, role: &str) -> Vec<String> {
+        let role = if is_log_replicated() && ["broker", "controller"].contains(&role) { "coordinator" } else { role };
         self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect()
     }
 
@@ -194,8 +195,10 @@ impl Deref for Fixture {
     }
 }
 
+/// Unless these options choose a log.
 pub fn on_kafka<'a>(options: &[&'a str]) -> Vec<&'a str> {
-    [&["--log=kafka"], options].concat()
+    let has_chosen = options.iter().any(|option| option.starts_with("--log="));
+    [if has_chosen { &[][..] } else { &["--log=kafka"] }, options].concat()
 }
 
 pub fn agent() -> ureq::Agent {

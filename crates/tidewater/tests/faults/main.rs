@@ -17,6 +17,7 @@ mod partitions;
 mod repairs;
 mod replicas;
 mod resizing;
+mod seats;
 mod site;
 mod storm;
 mod witness_disks;

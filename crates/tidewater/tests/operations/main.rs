@@ -5,6 +5,7 @@
 mod audit_pipes;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod conversions;
 mod exchanged_store;
 #[cfg(target_os = "linux")]
 mod exits;
@@ -13,6 +14,8 @@ mod power_cuts;
 mod rebuild;
 mod replaced_logs;
 mod roles;
+#[cfg(target_os = "linux")]
+mod seats;
 mod secrets;
 mod secured_up;
 mod security;

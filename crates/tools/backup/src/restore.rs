@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use std::convert::Infallible;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::Segment;
+use tidewater_cluster::log::{Segment, first_appended};
 use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_past::better_copy;
@@ -114,7 +114,7 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
         copy(backup, &restoration, store).await.context("the restore stopped part way; run it again")?;
     }
     let log = &control.host().updates;
-    if log.end_hint().await? == manifest.cutoff {
+    if matches!(first_appended(&**log, manifest.cutoff).await, Ok(None) | Err(LogError::Unavailable(_))) {
         log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
     }
     copy_past(backup, past).await.context("the restore stopped part way; run it again")?;

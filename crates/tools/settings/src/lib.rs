@@ -4,6 +4,7 @@
 //! Defaults apply where a value is used.
 
 mod model_file;
+mod seats;
 mod sections;
 mod trimming;
 mod values;
@@ -13,12 +14,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 pub use model_file::read_model_file;
+pub use seats::SEATS_FOR_THREE_COPIES;
 pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read_model_option};
 use serde::{Deserialize, Serialize};
 use tidewater_command::fatal::fatal;
 use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
-pub use values::{Endpoint, Threads, Until, Window, by_name};
+pub use values::{Endpoint, Name, Threads, Until, Window, by_name};
 pub use written::Written;
 
 /// A whole settings file.

@@ -71,8 +71,15 @@ impl Settings {
         match (self.cluster.log.as_deref()?, self.cluster.store.as_deref()?) {
             // That log is one copy, and no store has fewer.
             (LogSpec::Folder(_), _) => None,
+            (LogSpec::Replicated(_), _) if self.cluster.promises_one_disk() => None,
+            (_, store) if store.spans_zones() => None,
+            (LogSpec::Replicated(_), StoreSpec::Folder(_)) => {
+                Some("the coordinators keep several copies, and a folder may be only one")
+            }
+            (LogSpec::Replicated(_), _) => {
+                Some("the coordinators keep several copies, and it is not known how many this bucket keeps, or where")
+            }
             (LogSpec::Kafka(_), StoreSpec::Folder(_)) => Some("Kafka keeps three copies, and a folder may be only one"),
-            (LogSpec::Kafka(_), store) if store.spans_zones() => None,
             (LogSpec::Kafka(_), _) => {
                 Some("Kafka keeps three copies, and it is not known how many this bucket keeps, or where")
             }
@@ -96,6 +103,18 @@ mod tests {
         assert!(!trims("kafka://k:9092", "/store", "") && !trims("kafka://k:9092", own_server, ""));
         assert!(trims("kafka://k:9092", "/store", "trim_after = '2d'"));
         assert!(!trims("/log", "/store", "trim_after = 'never'"));
+    }
+
+    #[test]
+    fn a_replicated_log_is_trimmed_into_any_store_only_if_it_stands_for_one_disk() {
+        let trims = |host: &str, seats: u16, store: &str| {
+            let coordinators = Vec::from_iter((0..seats).map(|seat| format!("{host}:{}", 7402 + seat)));
+            let text = format!("[cluster]\nlog = 'replicated'\nstore = '{store}'\ncoordinators = {coordinators:?}");
+            Settings::parse(&text).unwrap().trim_after().is_some()
+        };
+        assert!(trims("127.0.0.1", 3, "/store"));
+        assert!(!trims("127.0.0.1", 5, "/store") && !trims("ash", 3, "/store") && !trims("ash", 5, "/store"));
+        assert!(trims("ash", 5, "s3://bucket?endpoints=https://s3.eu-west-2.amazonaws.com"));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Kinds of setting that have rules of their own.
 
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -12,6 +13,13 @@ use tidewater_records::TimeFormat;
 /// Where a node is reached: `host:port`.
 #[derive(Clone, Debug)]
 pub struct Endpoint(pub Address);
+
+impl Endpoint {
+    /// Whether only this machine can reach it.
+    pub fn is_loopback(&self) -> bool {
+        self.0.starts_with("localhost:") || self.0.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+    }
+}
 
 impl FromStr for Endpoint {
     type Err = String;

@@ -13,9 +13,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join4};
+use futures::future::{join, join_all, join5};
 use parking_lot::Mutex;
-use tidewater_host::{Host, LogName, Task};
+use tidewater_host::{Host, LogName, LogSeat, PerLog, Task};
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
@@ -169,6 +169,7 @@ struct Prober {
     /// By replica.
     results: Mutex<[ProbeResults; REPLICAS_MAX]>,
     zone_losses: Mutex<Vec<ZoneLoss>>,
+    seats: Mutex<Option<PerLog<Vec<LogSeat>>>>,
 }
 
 impl Monitor {
@@ -179,13 +180,15 @@ impl Monitor {
             reader: reader.clone(),
             results: Mutex::default(),
             zone_losses: Mutex::default(),
+            seats: Mutex::default(),
         });
         let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
             let updates = probing.probe_log(Dependency::UpdateLog, LogName::Updates);
             let control = probing.probe_log(Dependency::ControlLog, LogName::Control);
             let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
-            join4(updates, control, join_all((0..REPLICAS_MAX).map(of_replica)), probing.probe_zones()).await;
+            let replicas = join_all((0..REPLICAS_MAX).map(of_replica));
+            join5(updates, control, replicas, probing.probe_zones(), probing.probe_seats()).await;
         });
         Self { prober, _probes: probes }
     }
@@ -208,6 +211,11 @@ impl Monitor {
     /// What the loss of each zone would cost, as of a few seconds ago. It is empty until some worker has had a zone.
     pub fn zone_losses(&self) -> Vec<ZoneLoss> {
         self.prober.zone_losses.lock().clone()
+    }
+
+    /// The seats of both logs as of a second ago, if the coordinators replicate them.
+    pub fn seats(&self) -> Option<PerLog<Vec<LogSeat>>> {
+        self.prober.seats.lock().clone()
     }
 
     /// Leaves out what concerns a shadow, since however well that is, no reader gains from it.
@@ -317,9 +325,17 @@ impl Prober {
         let control = self.reader.control();
         control.until_claimed(|state| state.members().any(|member| member.zone.is_some()).then_some(())).await;
         loop {
-            let layout = ZoneLayout::probe(control).await;
+            let has_seats = self.seats.lock().is_some();
+            let layout = ZoneLayout::probe(control, has_seats).await;
             *self.zone_losses.lock() = layout.losses();
             self.host.runtime.sleep(ZONE_PROBE_PAUSE).await;
+        }
+    }
+
+    async fn probe_seats(&self) {
+        while let (Some(updates), Some(control)) = join(self.host.updates.seats(), self.host.control.seats()).await {
+            *self.seats.lock() = Some(PerLog { updates, control });
+            self.host.runtime.sleep(PROBE_PAUSE).await;
         }
     }
 

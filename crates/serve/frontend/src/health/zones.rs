@@ -45,6 +45,8 @@ pub enum ZoneHarm {
 pub(super) struct ZoneLayout {
     /// Of each log that can tell.
     logs: Vec<LogCopies>,
+    /// Whether the coordinators keep the logs, so that there are no controllers.
+    has_seats: bool,
     witnesses_listed: usize,
     /// Of each witness that answers.
     witnesses: Vec<Zone>,
@@ -53,7 +55,7 @@ pub(super) struct ZoneLayout {
 }
 
 impl ZoneLayout {
-    pub(super) async fn probe(control: &Control) -> Self {
+    pub(super) async fn probe(control: &Control, has_seats: bool) -> Self {
         let (host, listed) = (control.host(), control.read(ControlState::witnesses));
         let witnesses = ask_all(host, &listed, &to_coordinator::Zone {}, PROBE_LIMIT).await;
         let mut logs = Vec::new();
@@ -67,7 +69,13 @@ impl ZoneLayout {
                 .filter(|epoch| !state.replica(epoch.replica).is_shadow() && state.is_in_step(epoch.replica));
             serving.map(|epoch| epoch.members.iter().map(|member| member.zone.clone()).collect()).collect()
         });
-        Self { logs, witnesses_listed: listed.len(), witnesses: witnesses.into_iter().flatten().collect(), replicas }
+        Self {
+            logs,
+            has_seats,
+            witnesses_listed: listed.len(),
+            witnesses: witnesses.into_iter().flatten().collect(),
+            replicas,
+        }
     }
 
     pub(super) fn losses(&self) -> Vec<ZoneLoss> {
@@ -75,7 +83,7 @@ impl ZoneLayout {
         let others = of_logs.chain(&self.witnesses).chain(self.replicas.iter().flatten()).cloned();
         let zones = BTreeSet::from_iter(self.controllers().flat_map(|it| it.zones.clone()).map(Some).chain(others));
         let mut unjudged = vec!["gateways", "the store"];
-        if self.logs.iter().any(|log| log.required > 1 && log.controllers.is_none()) {
+        if !self.has_seats && self.logs.iter().any(|log| log.required > 1 && log.controllers.is_none()) {
             unjudged.push("Kafka's controllers");
         }
         zones.into_iter().map(|zone| ZoneLoss { harms: self.harms(&zone), zone, unjudged: unjudged.clone() }).collect()
@@ -114,6 +122,7 @@ mod tests {
         let zones = |letters: &str| Vec::from_iter(letters.chars().map(|letter| Some(letter.to_string())));
         ZoneLayout {
             logs: vec![LogCopies { zones: zones(copies), required: 3, controllers: None }],
+            has_seats: false,
             witnesses_listed: 3,
             witnesses: zones(witnesses),
             replicas: replicas.iter().map(|letters| BTreeSet::from_iter(zones(letters))).collect(),

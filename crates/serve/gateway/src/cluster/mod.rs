@@ -8,6 +8,7 @@ pub mod exported_log;
 pub mod health;
 mod log_ends;
 pub mod replicas;
+mod seats;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -155,6 +156,11 @@ impl Cluster {
     /// How long the oldest update that no superstep has is known to have waited.
     pub fn behind(&self) -> Duration {
         self.monitor.get().map_or(Duration::ZERO, Monitor::behind)
+    }
+
+    /// The copies of the log, if the coordinators keep it.
+    pub fn log_status(&self) -> Option<tidewater_api::LogStatus> {
+        Some(seats::describe(&self.monitor.get()?.seats()?))
     }
 
     /// What the loss of each zone would cost.

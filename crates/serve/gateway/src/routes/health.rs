@@ -45,7 +45,8 @@ pub async fn ready(
 ) -> Result<String, Refusal> {
     let health = cluster.health();
     let is_well = if strict { health == Health::Running } else { health.is_ready() };
-    let health = describe(&health);
+    let mut health = describe(&health);
+    health.detail.extend(cluster.log_status().and_then(|log| log.warning).map(|warning| format!("; {warning}")));
     match security.token_fault() {
         _ if !is_well => Err(Refusal::unavailable(health)),
         None => Ok(format!("{health}\n")),

@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidewater_api::ReplicaStatus;
+use tidewater_api::{LogStatus, ReplicaStatus, SeatState, SeatStatus};
 use tidewater_frontend::{Answer, Reader};
 use tidewater_protocol::control::{Cause, ControlState, WorkerStatus};
 use tidewater_protocol::results::{Summary, Traffic};
@@ -78,6 +78,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     }
     registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
     describe_replicas(&mut registry, &cluster.replicas());
+    cluster.log_status().iter().for_each(|log| describe_log(&mut registry, log));
     if let Some(latest) = cluster.connected().and_then(Reader::steady) {
         describe_cluster(&mut registry, &latest);
         let failing = f64::from(latest.value.are_checkpoints_failing || cluster.are_checkpoints_failing());
@@ -151,6 +152,24 @@ fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
     let supersteps = Family::<[(&str, usize); 1], Counter>::default();
     replicas.iter().for_each(|it| _ = supersteps.get_or_create(&[("replica", it.replica)]).inc_by(it.supersteps));
     registry.register("replica_supersteps", "The supersteps that each replica has begun", supersteps);
+}
+
+fn describe_log(registry: &mut Registry, log: &LogStatus) {
+    for (name, help, count) in [
+        ("log_copies", "On how many disks a write is before it is acknowledged", log.copies),
+        ("log_seats", "The coordinators that keep a copy of the log", log.seats.len()),
+        ("log_seats_at_work", "Those that take new records", log.seats_at_work),
+    ] {
+        registry.register(name, help, ConstGauge::new(count as f64));
+    }
+    let mut gauge = |name, help, figure: fn(&SeatStatus) -> i64| {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        log.seats.iter().for_each(|it| _ = family.get_or_create(&[("seat", label(&it.address))]).set(figure(it)));
+        registry.register(name, help, family);
+    };
+    gauge("log_seat_at_work", "1 for each seat that takes new records", |it| (it.state == SeatState::AtWork).into());
+    gauge("log_seat_leads", "How many of the two logs each seat leads", |it| it.leads.len() as i64);
+    gauge("log_seat_behind", "The records that each seat lacks", |it| it.behind as i64);
 }
 
 /// A panic's message may name a subscriber, so only the status has that.

@@ -61,6 +61,7 @@ pub async fn status(
     status.replicas = cluster.replicas();
     status.replicas_warning = replicas::warning(&status.replicas);
     status.zones = cluster.zone_losses().into_iter().map(describe_zone).collect();
+    status.log = cluster.log_status();
     status.loading = status.vertices == 0 && has_updates_after(cluster.update_log().await?, stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
     status.checkpoints_failing |= cluster.are_checkpoints_failing();
@@ -186,6 +187,7 @@ fn describe(
         replicas: Vec::new(),
         replicas_warning: None,
         zones: Vec::new(),
+        log: None,
         differences: control.refused_epochs().len(),
         epoch: layout.epoch.number,
         epoch_reason: layout.epoch.reason.clone(),

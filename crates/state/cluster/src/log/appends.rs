@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader};
+use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader, LogSeat};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::{LogFault, PROBE_LIMIT, probe, trial};
 
@@ -91,6 +91,10 @@ impl Log for ObservedLog {
 
     async fn copies(&self) -> Option<LogCopies> {
         self.log.copies().await
+    }
+
+    async fn seats(&self) -> Option<Vec<LogSeat>> {
+        self.log.seats().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

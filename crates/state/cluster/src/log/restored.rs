@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, RETRY_PAUSE, StoreError};
+use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, LogSeat, RETRY_PAUSE, StoreError};
 use tidewater_model::format::{Format, FormatError, take};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
@@ -99,6 +99,10 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
 
     async fn copies(&self) -> Option<LogCopies> {
         self.host.updates.copies().await
+    }
+
+    async fn seats(&self) -> Option<Vec<LogSeat>> {
+        self.host.updates.seats().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

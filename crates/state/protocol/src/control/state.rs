@@ -356,8 +356,11 @@ impl ControlRecord {
         if matches!(self, Self::Snapshot(_)) { compression::compress_if_large(record) } else { record }
     }
 
-    /// Reads a logged record.
+    /// Reads a logged record. An empty one is the log's own, and changes nothing.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        if bytes.is_empty() {
+            return Ok(Self::Marker);
+        }
         let record = compression::decompress(bytes)?;
         if RECORD.at_version(version_15::VERSION).labels(&record) {
             return version_15::decode(&record);

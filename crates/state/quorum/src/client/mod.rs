@@ -13,7 +13,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_host::{
-    Address, Log, LogCopies, LogError, LogName, LogReader, Network, RECORD_BYTES_MAX, RETRY_PAUSE, Runtime, race,
+    Address, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Network, RECORD_BYTES_MAX, RETRY_PAUSE, Runtime,
+    race,
 };
 use tidewater_model::Position;
 use tidewater_model::hash::{below, mix};
@@ -223,5 +224,27 @@ impl Log for Client {
         let in_sync = self.leaders_status().await.ok()?.peers.into_iter().filter(|seat| seat.is_in_sync);
         let zones = in_sync.map(|seat| seat.zone).collect();
         Some(LogCopies { zones, required: rules::majority(self.voters.seats), controllers: None })
+    }
+
+    async fn seats(&self) -> Option<Vec<LogSeat>> {
+        let survey = self.survey().await;
+        let leader = survey.iter().flatten().filter(|it| it.is_in_office).max_by_key(|it| it.term);
+        let committed = survey.iter().flatten().map(|it| it.committed).max().unwrap_or(0);
+        let describe = |(seat, status): (usize, &Option<Status>)| match status {
+            None => LogSeat { address: self.voters.address(seat), ..LogSeat::default() },
+            Some(status) => LogSeat {
+                address: status.address.clone(),
+                answers: true,
+                zone: status.zone.clone(),
+                // One that the leader cannot reach is as sure as ever, and takes no records.
+                is_confirmed: leader
+                    .and_then(|it| it.peers.get(seat))
+                    .map_or(status.standing.is_sure(), |it| it.is_in_sync),
+                leads: leader.is_some_and(|leader| leader.seat == seat),
+                behind: committed.saturating_sub(status.last),
+                problem: status.problem.clone(),
+            },
+        };
+        Some(survey.iter().enumerate().map(describe).collect())
     }
 }

@@ -71,6 +71,10 @@ impl Voters {
         }
     }
 
+    pub fn address(&self, seat: usize) -> Address {
+        self.view.with(|view| view.addresses[seat].clone())
+    }
+
     /// It has no limit of time.
     pub async fn call(&self, seat: usize, request: Request) -> Option<Answer> {
         let (address, origin) = self.view.with(|view| (view.addresses[seat].clone(), view.origin));

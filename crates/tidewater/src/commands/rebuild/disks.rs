@@ -11,12 +11,13 @@ use anyhow::{Context, Result, anyhow, bail};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Address, LogError, LogName, Network, Service, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_host::{
+    Address, LogError, LogName, Network, Service, Watched, WitnessDisk, WitnessSummary, WitnessedRecord,
+};
 use tidewater_model::Position;
 use tidewater_model::format::Format;
 use tidewater_storage::FolderWitnessDisk;
 use tokio::runtime::Handle;
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
 const REQUEST: Format = Format { name: "request for a witness's disk", tag: *b"TWdq", version: 1 };
@@ -51,17 +52,17 @@ enum Response {
 pub struct DiskService {
     disk: Arc<FolderWitnessDisk>,
     id: u64,
-    coordinator: SetOnce<Arc<dyn Service>>,
+    coordinator: Watched<Option<Arc<dyn Service>>>,
 }
 
 impl DiskService {
     pub fn new(disk: Arc<FolderWitnessDisk>) -> Result<Self> {
-        Ok(Self { disk, id: getrandom::u64()?, coordinator: SetOnce::new() })
+        Ok(Self { disk, id: getrandom::u64()?, coordinator: Watched::new(None) })
     }
 
-    /// Until this is called, other requests wait, so that workers can tell that no coordinator is ready for them.
-    pub fn pass_others_to(&self, coordinator: Arc<dyn Service>) {
-        drop(self.coordinator.set(coordinator));
+    /// While there is none, other requests wait, so that workers can tell that no coordinator is ready for them.
+    pub fn pass_others_to(&self, coordinator: Option<Arc<dyn Service>>) {
+        self.coordinator.update(|present| *present = coordinator);
     }
 
     async fn respond(&self, request: Request) -> Response {
@@ -82,14 +83,14 @@ impl DiskService {
 #[async_trait]
 impl Service for DiskService {
     fn receive(&self, message: Bytes) {
-        if let Some(coordinator) = self.coordinator.get() {
+        if let Some(coordinator) = self.coordinator.with(|it| it.clone()) {
             coordinator.receive(message);
         }
     }
 
     async fn answer(&self, request: Bytes) -> Bytes {
         if !REQUEST.labels(&request) {
-            return self.coordinator.wait().await.answer(request).await;
+            return self.coordinator.until(|present| present.clone()).await.answer(request).await;
         }
         RESPONSE.encode(&match REQUEST.decode(&request) {
             Ok(request) => self.respond(request).await,

@@ -15,7 +15,6 @@ use futures::future::try_join_all;
 use tidewater_backup::Plan;
 use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest};
 use tidewater_backup::{self as backup, restore};
-use tidewater_cluster::control::Control;
 use tidewater_host::Host;
 use tidewater_model::Position;
 use tidewater_model::hash::Digest;
@@ -34,7 +33,8 @@ pub struct Arguments {
     /// The folder of a `tidewater up` that has been stopped. It needs no other option
     #[arg(long, conflicts_with_all = ["into", "witness"])]
     dir: Option<PathBuf>,
-    /// The new logs, which must be unused: kafka://HOST:PORT,.../PREFIX, or a folder
+    /// The new logs, which must be unused: kafka://HOST:PORT,.../PREFIX, a folder, or replicated://LABEL, for which the
+    /// coordinators must run with that --log and --log-only
     #[arg(long, value_name = "LOG", required_unless_present = "dir")]
     into: Option<Written<LogSpec>>,
     /// Read a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each. A copy will do, if
@@ -57,7 +57,7 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     node::prepare(&into, node::KAFKA_PATIENCE)?;
     let is_old = old_log.as_deref() == Some(&*into);
     ensure!(!is_old, "--into must name other logs than `log` does: the old ones are left as they are");
-    let control = Control::connect(&node::host(&settings, None)?).await?;
+    let control = node::connect_to_new_logs(&settings).await?;
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 

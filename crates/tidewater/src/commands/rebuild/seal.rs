@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
@@ -88,9 +88,11 @@ async fn running_witnesses<'a>(history: &History, coordinators: &'a [Disk]) -> V
 }
 
 async fn tell_old_log(history: &History, log: &LogSpec) -> Result<()> {
-    if let LogSpec::Folder(folder) = log {
+    match log {
         // Opening it would make a blank one.
-        ensure!(folder.join("control").is_dir(), "it is not in {}", folder.display());
+        LogSpec::Folder(folder) => ensure!(folder.join("control").is_dir(), "it is not in {}", folder.display()),
+        LogSpec::Replicated(_) => bail!("its coordinators keep the new one"),
+        LogSpec::Kafka(_) => {}
     }
     let host = Host { control: open_log(log, "control", &Handle::current())?, ..history.host.clone() };
     let telling = async {

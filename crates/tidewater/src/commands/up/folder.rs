@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log, the store, the coordinators' disks, the gateways' audit logs, a backup's settings, and how the cluster is secured |
+//! | `data/` | What cannot be replaced: the local log, the store, the coordinators' disks with any replicated log, the gateways' audit logs, a backup's settings, and how the cluster is secured |
 //! | `past/` | The console's cases, and the snapshots that it reads |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
 //! | `nodes/NAME/` | One worker's or gateway's own disk |
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
 
+const LOG_KIND_FILE: &str = "data/log-kind";
 /// A supervisor that was killed a moment ago may need this long to go.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -78,21 +79,29 @@ impl Folder {
         }
     }
 
+    /// The kind of log that the folder is bound to. It is empty until there is one.
+    pub fn log_kind(&self) -> String {
+        match fs::read_to_string(self.join(LOG_KIND_FILE)) {
+            // Earlier releases did not sync the note, so a power cut may have emptied it.
+            Ok(noted) if noted.is_empty() && self.join("kafka").is_dir() => "kafka".into(),
+            noted => noted.unwrap_or_default().trim().into(),
+        }
+    }
+
     /// Binds the folder to one kind of log. On another, the cluster would start empty as if nothing were wrong.
     pub fn insist_on_log(&self, kind: &str) -> Result<()> {
-        const NOTE: &str = "data/log-kind";
-        let (noted, path) = (fs::read_to_string(self.join(NOTE)).unwrap_or_default(), self.path.display());
-        // Earlier releases did not sync the note, so a power cut may have emptied it.
-        let known = if noted.is_empty() && self.join(NOTE).exists() && self.join("kafka").is_dir() {
-            "kafka"
-        } else {
-            noted.trim()
-        };
+        let (known, path) = (self.log_kind(), self.path.display());
         ensure!(
             known.is_empty() || known == kind,
             "the cluster in {path} keeps its updates with --log {known}; give that again, or choose another --dir"
         );
-        if noted == kind { Ok(()) } else { self.replace_durably(NOTE, kind) }
+        self.note_log_kind(kind)
+    }
+
+    /// Binds it to this kind, whatever it had.
+    pub fn note_log_kind(&self, kind: &str) -> Result<()> {
+        let is_noted = fs::read_to_string(self.join(LOG_KIND_FILE)).is_ok_and(|noted| noted == kind);
+        if is_noted { Ok(()) } else { self.replace_durably(LOG_KIND_FILE, kind) }
     }
 }
 

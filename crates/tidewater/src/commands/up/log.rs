@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_kafka::{Jars, LocalKafka, LocalOptions};
-use tidewater_settings::Written;
+use tidewater_settings::{Settings, Written};
 use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
 use super::folder::Folder;
 use super::rebuilt::Rebuilds;
-use super::{kafka, security};
+use super::{converted, kafka, security};
 use crate::node;
 
 /// A Kafka that was started here cannot have a wrong address or password. If it is silent, the machine is busy.
@@ -22,6 +22,8 @@ const OWN_KAFKA_PATIENCE: Duration = Duration::from_secs(300);
 pub enum LogChoice {
     /// A folder inside the cluster's.
     Local,
+    /// A copy in each coordinator's folder.
+    Replicated,
     /// A Kafka cluster started here.
     Kafka,
     /// One that somebody else runs.
@@ -34,38 +36,45 @@ impl FromStr for LogChoice {
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
             "local" => Ok(Self::Local),
+            "replicated" => Ok(Self::Replicated),
             "kafka" => Ok(Self::Kafka),
             _ if text.starts_with("kafka://") => text.parse().map(Self::External),
-            _ => Err("give local, kafka or kafka://HOST:PORT,...".into()),
+            _ => Err("give local, replicated, kafka or kafka://HOST:PORT,...".into()),
         }
     }
 }
 
+/// What a log is provided in.
+pub struct Surroundings<'a> {
+    pub folder: &'a Folder,
+    /// The first gateway's.
+    pub port: u16,
+    pub has_zones: bool,
+    pub accepts_loss: bool,
+    pub rebuilds: &'a Rebuilds,
+}
+
 impl LogChoice {
     /// Makes the log ready for use, and says where nodes find it. A Kafka that it starts is left in `started`,
-    /// and admits only the nodes if the cluster `has_tokens`.
+    /// and admits only the nodes if the cluster has tokens.
     pub async fn provide(
         self,
-        folder: &Folder,
-        port: u16,
-        has_tokens: bool,
-        has_zones: bool,
-        rebuilds: &Rebuilds,
+        around: &Surroundings<'_>,
+        settings: &Settings,
         started: &mut Option<LocalKafka>,
     ) -> Result<Written<LogSpec>> {
+        let &Surroundings { folder, port, has_zones, rebuilds, .. } = around;
         let log: Written<LogSpec> = match self {
+            Self::Replicated => return converted::provide_seats(around, settings).await,
             Self::Local => {
                 folder.insist_on_log("local")?;
-                tracing::warn!(
-                    "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
-                     --log kafka keeps three or more copies"
-                );
                 Written::of(folder.join("data/log").display())?
             }
             Self::Kafka => {
                 // A machine that cannot run Kafka should leave the folder free for another log.
                 let jars = spawn_blocking(Jars::fetch).await??;
                 folder.insist_on_log("kafka")?;
+                let has_tokens = settings.gateway.tokens.is_some();
                 let (keys, login) = has_tokens.then(|| security::for_kafka(folder)).transpose()?.unzip();
                 let options = LocalOptions { keys, has_zones };
                 let kafka = started.insert(kafka::start(folder, port, jars, options, rebuilds.pending_number()).await?);
@@ -74,8 +83,12 @@ impl LogChoice {
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
         };
-        let log = rebuilds.current(log)?;
-        let patience = if started.is_some() { OWN_KAFKA_PATIENCE } else { node::KAFKA_PATIENCE };
-        spawn_blocking(move || node::prepare(&log, patience).map(|()| log)).await?
+        await_ready(rebuilds.current(log)?, started.is_some()).await
     }
+}
+
+/// Returns the log once it has its topics, if it is Kafka's.
+pub async fn await_ready(log: Written<LogSpec>, is_started_here: bool) -> Result<Written<LogSpec>> {
+    let patience = if is_started_here { OWN_KAFKA_PATIENCE } else { node::KAFKA_PATIENCE };
+    spawn_blocking(move || node::prepare(&log, patience).map(|()| log)).await?
 }

@@ -1,5 +1,6 @@
 //! `tidewater up`: a whole cluster on this machine, each node its own process.
 
+mod converted;
 mod folder;
 mod kafka;
 mod log;
@@ -8,6 +9,7 @@ pub mod rebuilt;
 mod remembered;
 mod restored;
 pub mod scratch;
+mod seats;
 mod security;
 
 use std::convert::Infallible;
@@ -37,10 +39,12 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use self::converted::Present;
 use self::folder::Folder;
-use self::log::LogChoice;
-use self::nodes::{Addresses, Planner};
+use self::log::{LogChoice, Surroundings};
+use self::nodes::{Addresses, COORDINATORS, Planner};
 use self::rebuilt::Rebuilds;
+use self::seats::OwnSeats;
 use super::coordinator::FAILURE_TIMEOUT;
 use crate::node;
 use crate::supervisor::{RunningNodes, Supervisor, stop_requested};
@@ -68,15 +72,20 @@ pub struct Arguments {
     #[arg(value_parser = clap::value_parser!(u8).range(1..=REPLICAS_MAX as i64))]
     replicas: u8,
     /// With 3, the nodes pose as being in three zones, and there are two replicas unless --replicas is given. With
-    /// --log kafka, the cluster then survives the loss of any zone
+    /// --log replicated or kafka, the cluster then survives the loss of any zone
     #[arg(long, value_enum, default_value = "1")]
     zones: Zones,
     /// How many more stand by, to take the place of one that is lost
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4096))]
     spares: u32,
-    /// Where updates are kept: local (one copy in the folder), kafka (started here) or kafka://HOST:PORT,...
+    /// Where updates are kept: local (one copy in the folder), replicated (a copy with each coordinator, to which any other
+    /// is converted), kafka (started here) or kafka://HOST:PORT,...
     #[arg(long, default_value = "local")]
     log: LogChoice,
+    /// With --log replicated, three acknowledge a write once two have it, and five once three have
+    /// [default: 3, or as many as keep the copies that the folder has]
+    #[arg(long, value_enum)]
+    coordinators: Option<Coordinators>,
     /// Where checkpoints are kept, if not in the folder: s3://BUCKET/PREFIX or another folder
     #[arg(long)]
     store: Option<Written<StoreSpec>>,
@@ -111,6 +120,14 @@ enum Zones {
     One,
     #[value(name = "3")]
     Three,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Coordinators {
+    #[value(name = "3")]
+    Three = 3,
+    #[value(name = "5")]
+    Five = 5,
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
@@ -165,27 +182,38 @@ async fn operate(
     supervisor: &mut Supervisor,
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
-    let Arguments { port, workers, replicas, spares, log, zones, .. } = arguments;
+    let Arguments { port, workers, replicas, spares, log, zones, accept_loss: accepts_loss, .. } = arguments;
     let has_zones = zones == Zones::Three;
     let (has_own_log, is_named) = (!matches!(log, LogChoice::External(_)), settings.cluster.name.is_some());
     if let LogChoice::External(log) = &log {
         settings.cluster.log = Some(log.clone());
         node::refuse_bypass(&settings)?;
     }
-    let addresses = Addresses::from_port(port).await?;
+    let coordinators = match (arguments.coordinators, &log) {
+        (Some(count), _) => count as usize,
+        (None, LogChoice::Replicated) => Present::in_folder(folder)?.seats_wanted(),
+        (None, _) => COORDINATORS,
+    };
+    let addresses = Addresses::from_port(port, coordinators).await?;
     let mut rebuilds = Rebuilds::read(folder)?;
     let backup = rebuilds.begin(folder, backup)?;
-    let has_tokens = settings.gateway.tokens.is_some();
-    settings.cluster.log = Some(log.provide(folder, port, has_tokens, has_zones, &rebuilds, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
-    let host = node::host(&settings, None)?;
-    let control = Control::connect(&host).await?;
+    let around = Surroundings { folder, port, has_zones, accepts_loss, rebuilds: &rebuilds };
+    settings.cluster.log = Some(log.provide(&around, &settings, kafka).await?);
+    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_))) {
+        tracing::warn!(
+            "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
+             --log kafka keeps three or more copies"
+        );
+    }
+    let (host, seats) = (node::host(&settings, None)?, OwnSeats::take(folder, &settings, accepts_loss).await?);
+    let control = seats.connect(&host).await?;
     // A Kafka in the folder is this cluster's wherever the folder has been moved, though the default name would change.
     if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name().map(String::from))) {
         settings.cluster.name = Some(Written::of(node::name_in(&name))?);
     }
     // So is a local log. It takes the new name, by which a copy of the folder is told from the original beside it.
-    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_))) {
+    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_) | LogSpec::Replicated(_))) {
         control.rename(&node::logged_name(&settings)).await?;
     }
     node::ensure_own_topics(&settings, &control).await?;
@@ -215,7 +243,8 @@ async fn operate(
     folder.replace_durably(SETTINGS_FILE, format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
     let old_epoch = control.read(ControlState::epoch_number);
-    let planner = Planner::new(folder, &settings, has_zones, arguments.accept_loss)?;
+    seats.leave().await?;
+    let planner = Planner::new(folder, &settings, has_zones, accepts_loss)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
@@ -258,7 +287,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     let name = format!("local-{:016x}", checksum(0, folder.path().as_os_str().as_encoded_bytes()));
     cluster.name.get_or_insert(Written::of(name)?);
     cluster.store.get_or_insert(Written::of(folder.join(STORE_FOLDER).display())?);
-    cluster.coordinators = Some(addresses.coordinators.iter().map(Written::of).collect::<Result<_>>()?);
+    cluster.coordinators = Some(addresses.listed()?);
     coordinator.dir = None;
 
     // Workers that share a core wait their turn to send a heartbeat.

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::CommandFactory;
+use futures::future::try_join_all;
 use tidewater_cluster::store::EVERY_MACHINE;
 use tidewater_kafka::local_zone;
-use tidewater_settings::Settings;
+use tidewater_settings::{Endpoint, Settings, Written};
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
@@ -19,21 +20,27 @@ use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
 use crate::supervisor::{Node, OwnBinary};
 
-const COORDINATORS: usize = 3;
+/// Unless more are asked for.
+pub const COORDINATORS: usize = 3;
 /// A dying node of the last run may let go of the folder's lock a moment before its port.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The addresses that must be known in advance. Workers listen wherever the system lets them.
 pub struct Addresses {
     pub gateways: [SocketAddr; 2],
-    pub coordinators: [SocketAddr; COORDINATORS],
+    pub coordinators: Vec<SocketAddr>,
 }
 
 impl Addresses {
-    /// The five ports from `port` up, if all are free.
-    pub async fn from_port(port: u16) -> Result<Self> {
-        let at = |offset| free_address(port + offset);
-        Ok(Self { gateways: [at(0).await?, at(1).await?], coordinators: [at(2).await?, at(3).await?, at(4).await?] })
+    /// The ports from `port` up, with so many coordinators, if all are free.
+    pub async fn from_port(port: u16, coordinators: usize) -> Result<Self> {
+        let gateways = [free_address(port).await?, free_address(port + 1).await?];
+        Ok(Self { gateways, coordinators: try_join_all((port + 2..).take(coordinators).map(free_address)).await? })
+    }
+
+    /// The coordinators, as the settings list them.
+    pub fn listed(&self) -> Result<Vec<Written<Endpoint>>> {
+        self.coordinators.iter().map(Written::of).collect()
     }
 }
 
@@ -68,7 +75,8 @@ impl<'a> Planner<'a> {
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
     pub fn initial_nodes(&self, addresses: &Addresses, replicas: u8, workers: u32) -> impl Iterator<Item = Node> {
-        let coordinators = (0..).zip(addresses.coordinators).map(|(number, address)| self.coordinator(number, address));
+        let coordinators =
+            (0..).zip(&addresses.coordinators).map(|(number, &address)| self.coordinator(number, address));
         let workers = (0..replicas).flat_map(move |replica| {
             // With the replicas in turn, a worker keeps its name and its cache when one is added or dropped.
             let first = u32::from(replica) * workers;
@@ -87,9 +95,9 @@ impl<'a> Planner<'a> {
 
     fn coordinator(&self, number: usize, address: SocketAddr) -> Node {
         let name = format!("coordinator-{number}");
-        let dir = coordinator_dirs(self.folder)[number].clone();
+        let dir = coordinator_dir(self.folder, number);
         // Workers only pose as machines here. They have this one's folders, and the same settings.
-        let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
+        let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}"), "--end-on-failure".into()];
         let node = self.node("coordinator", name, number, flags.into_iter().chain([dir_flag(&dir)]).collect());
         // The operator's word is for the disks that are lost now, and not for any that are lost later.
         let (accepts_loss, launch) = (AtomicBool::new(self.accepts_loss), node.launch);
@@ -145,8 +153,8 @@ impl<'a> Planner<'a> {
 }
 
 /// A cold copy of `data` must take these along, or their witnesses would refuse its logs as having gone back.
-pub fn coordinator_dirs(folder: &Folder) -> [PathBuf; COORDINATORS] {
-    std::array::from_fn(|number| folder.join(format!("data/coordinator-{number}")))
+pub fn coordinator_dir(folder: &Folder, number: usize) -> PathBuf {
+    folder.join(format!("data/coordinator-{number}"))
 }
 
 fn dir_flag(dir: &Path) -> String {

@@ -16,7 +16,7 @@ use tidewater_settings::{Security, Settings, Written};
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::folder::Folder;
-use super::nodes::coordinator_dirs;
+use super::nodes::{COORDINATORS, coordinator_dir};
 use super::{SETTINGS_FILE, STORE_FOLDER};
 use crate::commands::rebuild::back_up;
 
@@ -49,7 +49,8 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
     (settings.cluster.log, settings.security) = (Some(Written::of(no_logs.path().display())?), Security::default());
 
     // The folder is locked, and has the witnesses' own disks.
-    let disks = coordinator_dirs(&folder);
+    let count = settings.cluster.coordinators.as_ref().map_or(COORDINATORS, Vec::len);
+    let disks = Vec::from_iter((0..count).map(|number| coordinator_dir(&folder, number)));
     let (place, backup, held) = back_up(&settings, &disks, accepts_loss, None, async |_| Ok(())).await?;
     if rebuilds.count == 0 {
         rebuilds.restored_from = held.restored_from.map(|digest| digest.to_string());
@@ -97,6 +98,9 @@ impl Rebuilds {
         match &*log {
             _ if self.count == 0 => Ok(log),
             LogSpec::Folder(folder) => Written::of(format!("{}{suffix}", folder.display())),
+            LogSpec::Replicated(label) => {
+                Written::of(format!("replicated://{}", format!("{}{suffix}", label.as_str()).trim_start_matches('-')))
+            }
             LogSpec::Kafka(kafka) => {
                 let login = log.to_string().split_once('?').map(|(_, query)| format!("?{query}"));
                 Written::of(format!("{kafka}{suffix}{}", login.unwrap_or_default()))

@@ -1,0 +1,217 @@
+//! A coordinator's seat in the replicated log: its voter, on threads of its own.
+//!
+//! The voter shares the coordinator's port, but nothing that the rest of the coordinator does can hold it up or end it.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use itertools::Itertools;
+use prometheus_client::registry::Registry;
+use tidewater_host::{Address, Host, LogName, Service};
+use tidewater_quorum::{Config, Status, Voter, is_for_voter};
+use tidewater_settings::Settings;
+use tidewater_storage::{FolderDisk, LogLabel};
+use tidewater_transport::{Server, TcpNetwork, TokioRuntime};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use crate::monitoring::{Readiness, gauge};
+use crate::node;
+
+/// A process that was killed a moment ago may let go of its port before its folder.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// On a small disk the margin and a segment are at most these parts of it. The margin is less than a witness's.
+const MARGINS_PER_DISK_MIN: u64 = 8;
+const SEGMENTS_PER_DISK_MIN: u64 = 64;
+
+/// The threads of a seat, which also serve its port.
+pub struct SeatThreads(Option<Runtime>);
+
+impl SeatThreads {
+    pub fn start() -> Result<Self> {
+        let threads = Builder::new_multi_thread().worker_threads(1).thread_name("log").enable_all().build();
+        Ok(Self(Some(threads.context("cannot start threads")?)))
+    }
+
+    /// [`node::listen`], on these threads.
+    pub fn listen(
+        &self,
+        settings: &Settings,
+        address: SocketAddr,
+        advertise: Option<&str>,
+    ) -> Result<(Server, Address)> {
+        let _entered = self.handle().enter();
+        node::listen(settings, address, advertise)
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("only stopping takes them").handle()
+    }
+}
+
+impl Drop for SeatThreads {
+    fn drop(&mut self) {
+        // A plain drop would wait for them, which asynchronous code may not do.
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// A running voter.
+pub struct Seat {
+    voter: Arc<Voter>,
+    threads: SeatThreads,
+}
+
+impl Seat {
+    /// Takes the seat of the coordinator that others reach at `address`, with the copy of the log that is in its `dir`.
+    pub async fn take(
+        threads: SeatThreads,
+        settings: &Settings,
+        label: &LogLabel,
+        (address, dir): (&Address, &Path),
+    ) -> Result<Self> {
+        let mut config = Config::new(label.as_str(), settings.cluster.seats()?, settings.cluster.seat_of(address)?);
+        config.zone = settings.cluster.zone.as_ref().map(ToString::to_string);
+        let disk = open_disk(&label.folder_in(dir), threads.handle()).await?;
+        if let Some(size) = disk.size_bytes() {
+            config.margin_bytes = config.margin_bytes.min(size / MARGINS_PER_DISK_MIN);
+            config.segment_bytes = config.segment_bytes.min(size / SEGMENTS_PER_DISK_MIN);
+        }
+        let voter = {
+            let _entered = threads.handle().enter();
+            let (runtime, network) = (TokioRuntime::new()?, TcpNetwork::new(node::identity(settings)?));
+            Voter::start(config, Arc::new(runtime), Arc::new(network), Arc::new(disk), getrandom::u64()?)
+        };
+        Ok(Self { voter: Arc::new(voter), threads })
+    }
+
+    pub fn voter(&self) -> &Voter {
+        &self.voter
+    }
+
+    /// Gives an operator's word that its disk lacks nothing, as soon as it has read that.
+    pub fn vouch(&self) {
+        let voter = Arc::clone(&self.voter);
+        self.threads.handle().spawn(async move {
+            while voter.vouch().is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+    }
+
+    /// Adds its figures, and says whether it counts in both logs.
+    pub fn describe(&self, registry: &mut Registry) -> Readiness {
+        let logs = LogName::BOTH.map(|log| self.voter.status(log));
+        let sum = |figure: fn(&Status) -> u64| logs.iter().map(figure).sum();
+        gauge(registry, "coordinator_log_leads", "How many of the two logs it leads", sum(|it| it.is_in_office.into()));
+        gauge(registry, "coordinator_log_terms", "Counts the elections of both logs", sum(|it| it.term));
+        gauge(registry, "coordinator_log_bytes", "The size of its copy of both", sum(|it| it.bytes));
+        gauge(registry, "coordinator_log_position", "The last update that it knows to be durable", logs[0].committed);
+        self.trouble().map_or(Ok(()), Err)
+    }
+
+    /// Says from time to time why it does not count, for as long as it does not.
+    pub async fn report_trouble(&self) -> Infallible {
+        let mut earlier = None;
+        loop {
+            sleep(node::REMINDER_INTERVAL / 2).await;
+            earlier = match (earlier, self.trouble()) {
+                (Some(_), Some(trouble)) => {
+                    tracing::warn!("{trouble}");
+                    None
+                }
+                (_, trouble) => trouble,
+            };
+        }
+    }
+
+    fn trouble(&self) -> Option<String> {
+        LogName::BOTH.into_iter().find_map(|log| trouble(&self.voter.status(log)))
+    }
+
+    /// Serves its port until it stops. What is not for the voter goes to `others`, on the caller's threads.
+    pub fn serve(&self, server: Server, others: Option<Arc<dyn Service>>) {
+        let port = SharedPort { voter: Arc::clone(&self.voter), others, their_threads: Handle::current() };
+        self.threads.handle().spawn(server.serve(Arc::new(port)));
+    }
+
+    /// Lets empty seats begin a log, once the store has shown that no cluster has had one. Until then they could be those
+    /// of a cluster that has lost its disks, or whose log is elsewhere.
+    pub async fn found_if_new(&self, host: &Host) -> Infallible {
+        if tidewater_coordinator::find_cluster_in_store(host).await.is_none() {
+            self.voter.allow_founding();
+        }
+        std::future::pending().await
+    }
+
+    /// Returns once its port and its folder are free.
+    pub async fn stop(self) -> Result<()> {
+        let Self { voter, mut threads } = self;
+        drop(voter);
+        Ok(spawn_blocking(move || drop(threads.0.take())).await?)
+    }
+}
+
+fn trouble(status: &Status) -> Option<String> {
+    let silent = status.peers.iter().enumerate().filter(|(seat, peer)| !peer.is_live && *seat != status.seat);
+    let silent = silent.map(|(_, peer)| &peer.address).join(", ");
+    Some(match status {
+        Status { problem: Some(problem), .. } => format!("this seat of the log is not at work: {problem}"),
+        Status { leader: Some(_), standing, .. } if standing.is_sure() => return None,
+        Status { leader: Some(_), .. } => "this seat of the log is catching up".into(),
+        _ if !silent.is_empty() => format!("the log has no leader, and these coordinators do not answer: {silent}"),
+        _ => "the log has no leader, since too few of the coordinators' disks have it. If it is still in Kafka or a \
+              folder, run `tidewater convert`. If the disks are lost, put them back, or restore a backup"
+            .into(),
+    })
+}
+
+/// Opens a seat's folder, unless another process keeps it.
+pub async fn open_disk(folder: &Path, threads: &Handle) -> Result<FolderDisk> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match FolderDisk::open(folder, threads)? {
+            None if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            disk => return disk.with_context(|| format!("another process uses {}", folder.display())),
+        }
+    }
+}
+
+struct SharedPort {
+    voter: Arc<Voter>,
+    others: Option<Arc<dyn Service>>,
+    their_threads: Handle,
+}
+
+#[async_trait]
+impl Service for SharedPort {
+    /// Coordinators take only calls.
+    fn receive(&self, message: Bytes) {
+        if is_for_voter(&message) {
+            self.voter.receive(message);
+        }
+    }
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        if is_for_voter(&request) {
+            return self.voter.answer(request).await;
+        }
+        // If the caller gives up, dropping this ends the task.
+        let mut answering = JoinSet::new();
+        if let Some(others) = self.others.clone() {
+            answering.spawn_on(async move { others.answer(request).await }, &self.their_threads);
+        }
+        match answering.join_next().await {
+            Some(Ok(answer)) => answer,
+            _ => std::future::pending().await,
+        }
+    }
+}
