@@ -7,12 +7,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidewater_worker::CoreKind;
 
 use crate::checks::Verdict;
 use crate::scenario::fuzz;
 use crate::world::World;
-use crate::{Coverage, Fuzz, Scenario, Violation};
+use crate::{Coverage, Fuzz, Violation};
 
 /// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,11 +57,11 @@ impl Report {
 }
 
 impl Campaign {
-    pub(crate) fn run(scenario: Scenario, core: CoreKind, seeds: Range<u64>, threads: usize) -> Self {
+    pub(crate) fn run(run: impl Fn(u64) -> Report + Sync, seeds: Range<u64>, threads: usize) -> Self {
         let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Self::default()));
         let work = || {
             while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
-                let report = scenario.run_on(core, seed, false);
+                let report = run(seed);
                 campaign.lock().add(seed, report);
             }
         };

@@ -26,6 +26,7 @@ mod load;
 mod operator;
 mod poll;
 mod scenario;
+mod seat_faults;
 mod setup;
 mod shuffler;
 mod spans;
@@ -34,6 +35,6 @@ mod world;
 
 pub use campaign::{Campaign, Report};
 pub use checks::Violation;
-pub use scenario::Scenario;
 pub use scenario::ageing::Ageing;
+pub use scenario::{LogKind, Scenario};
 pub use world::{Channel, Coverage, Fuzz, Mutation, is_in_node};

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_sim::Scenario;
+use tidewater_sim::{LogKind, Scenario};
 use tidewater_worker::CoreKind;
 
 /// Run the real engine in a simulated world, and check its promises
@@ -14,6 +14,9 @@ struct Arguments {
     /// Run the workers on the core `lanes`
     #[arg(long)]
     lanes: bool,
+    /// What the nodes have for their logs
+    #[arg(long, value_enum, default_value = "model")]
+    log: LogKind,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -26,17 +29,17 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, lanes, seed, count, threads } = Arguments::parse();
+    let Arguments { scenario, lanes, log, seed, count, threads } = Arguments::parse();
     let core = if lanes { CoreKind::Lanes } else { CoreKind::Paged };
     let has_passed = match count {
         Some(count) => {
             let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let campaign = scenario.campaign(core, seed..seed.saturating_add(count), threads);
+            let campaign = scenario.campaign_with(core, log, seed..seed.saturating_add(count), threads);
             println!("{campaign}");
             campaign.violations.is_empty()
         }
         None => {
-            let report = scenario.run_on(core, seed, true);
+            let report = scenario.run_with(core, log, seed, true);
             let verdict = report.violation.as_ref().map_or("passed".into(), ToString::to_string);
             println!("{verdict}; digest {:016x}", report.digest);
             report.violation.is_none()

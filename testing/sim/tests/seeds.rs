@@ -4,18 +4,30 @@ use std::num::NonZero;
 use std::process::Command;
 use std::sync::Mutex;
 
-use tidewater_sim::Scenario;
+use clap::ValueEnum;
+use tidewater_sim::{LogKind, Scenario};
 use tidewater_worker::CoreKind;
 
 /// Every seed must pass, and between them they must reach each of `reached`.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
+    passes_with(LogKind::Model, scenario, seeds, reached);
+}
+
+fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
     let campaign = {
         // A campaign fills the cores that it is given, so the tests of one process take turns.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
-        scenario.campaign(CoreKind::Paged, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
+        scenario.campaign_with(
+            CoreKind::Paged,
+            log,
+            0..seeds,
+            std::thread::available_parallelism().map_or(1, NonZero::get),
+        )
     };
-    assert!(campaign.violations.is_empty(), "{campaign}\nReplay one: cargo run -p tidewater-sim -- SCENARIO --seed N");
+    let flag = if log == LogKind::Model { "" } else { " --log replicated" };
+    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}");
+    assert!(campaign.violations.is_empty(), "{campaign}\n{replay}");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
     }
@@ -807,6 +819,29 @@ fn other_programs_cost_no_reload() {
 fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
     passes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
     passes(Scenario::StormRepairs, 200, &["repairs", "repairs that fell back", "pieces that were being copied"]);
+}
+
+#[test]
+fn every_scenario_passes_on_the_replicated_log() {
+    Scenario::value_variants().iter().for_each(|&scenario| passes_with(LogKind::Replicated, scenario, 1, &[]));
+}
+
+#[test]
+fn storms_that_harm_the_replicated_log_too_break_no_promise_and_replay_exactly() {
+    let reached = [
+        "records trimmed",
+        "files of voters that lost what was not synced",
+        "fault: voters killed",
+        "fault: voters frozen",
+        "fault: voters cut off",
+        "fault: voters' disks full",
+        "fault: a voter's disk lost",
+        "fault: a voter's disk stale",
+        "fault: a voter's disk damaged",
+    ];
+    passes_with(LogKind::Replicated, Scenario::Storm, 60, &reached);
+    let run = || Scenario::Storm.run_with(CoreKind::Paged, LogKind::Replicated, 0, false);
+    assert_eq!(run(), run());
 }
 
 #[test]

@@ -18,6 +18,7 @@ use self::promises::{durable, exact, forwards, kept, numbered, once, one_owner, 
 use self::replicas::{gated, one_definition, without_void_records};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{DAMAGED_CHECKPOINTS, PRIVATE_STORE};
+use crate::seat_faults::{DAMAGED_SEATS, FULL_SEATS, HARMED_SEATS};
 use crate::world::{CHECKPOINTS, FAILED_STORE_REQUESTS};
 
 pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
@@ -50,6 +51,9 @@ const EXCUSES: &[(&str, &str)] = &[
     ("could not collect old imports", "collections of imports put off"),
     ("nothing is trimmed or collected", "collections put off for the store"),
     ("could not trim the logs", "trims of the logs put off"),
+    ("giving up the lead of the", "leaders of the log that made way"),
+    ("cannot use its disk: no space is left", "voters whose writes failed"),
+    (".segment is damaged", "damaged segments found"),
 ];
 
 pub(crate) const DAMAGED_WITNESSES: &str = "witnesses' disks damaged";
@@ -57,6 +61,9 @@ pub(crate) const HINDERED_COORDINATORS: &str = "coordinators that were stopped, 
 
 /// These excuses hold only in a run that has had one of their causes.
 const CAUSES: &[(&str, &[&str])] = &[
+    ("giving up the lead of the", &[HARMED_SEATS]),
+    ("cannot use its disk: no space is left", &[FULL_SEATS]),
+    (".segment is damaged", &[DAMAGED_SEATS]),
     (FOREIGN_STORE, &[DAMAGED_CHECKPOINTS, PRIVATE_STORE]),
     ("this coordinator's disk is damaged", &[DAMAGED_WITNESSES]),
     ("waits for more witnesses", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),

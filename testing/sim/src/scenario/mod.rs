@@ -22,11 +22,20 @@ use crate::checks::{Verdict, consistent, judge};
 use crate::cluster::Cluster;
 use crate::history::Seen;
 use crate::load::Load;
-use crate::world::World;
+use crate::world::{Seats, World};
 use crate::{Campaign, Report};
 
 /// No script takes this long unless what it waits for never comes.
 const DEADLINE: Duration = Duration::from_secs(3600);
+
+/// What the nodes of a run have for their logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LogKind {
+    /// Lists in memory, which misbehave in every way that a log may
+    Model,
+    /// Five real voters, whose processes and disks storms harm too. A run takes several times as long
+    Replicated,
+}
 
 impl Scenario {
     /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
@@ -36,14 +45,27 @@ impl Scenario {
 
     /// The same on either core. With lanes, each run of a worker has from one to five, which take turns in a seeded order.
     pub fn run_on(self, core: CoreKind, seed: u64, is_traced: bool) -> Report {
+        self.run_with(core, LogKind::Model, seed, is_traced)
+    }
+
+    /// The same on either kind of log.
+    pub fn run_with(self, core: CoreKind, log: LogKind, seed: u64, is_traced: bool) -> Report {
         let world = World::on(core, mix_all([seed, self as u64]), is_traced);
         world.set_deadline(DEADLINE);
+        if log == LogKind::Replicated {
+            Seats::start(&world);
+        }
         Report::of(&world, self.play(&world))
     }
 
     /// Runs many seeds, on so many threads.
     pub fn campaign(self, core: CoreKind, seeds: Range<u64>, threads: usize) -> Campaign {
-        Campaign::run(self, core, seeds, threads)
+        self.campaign_with(core, LogKind::Model, seeds, threads)
+    }
+
+    /// The same on either kind of log.
+    pub fn campaign_with(self, core: CoreKind, log: LogKind, seeds: Range<u64>, threads: usize) -> Campaign {
+        Campaign::run(|seed| self.run_with(core, log, seed, false), seeds, threads)
     }
 
     async fn play(self, world: &Arc<World>) -> Verdict {

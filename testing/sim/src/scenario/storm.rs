@@ -16,7 +16,7 @@ use crate::faults::{Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::{client, greed, operator, spans};
+use crate::{client, greed, operator, seat_faults, spans};
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// From far below the failure timeout to beyond all the others.
@@ -49,7 +49,7 @@ pub(super) async fn run(load: &Load) -> Verdict {
             operator::meddle(cluster, &mut rng, LENGTHS.1).await;
         }
     };
-    let faults = join(faults, meddling);
+    let faults = seat_faults::during(world, Box::pin(join(faults, meddling)));
     let is_greedy = rng.u8(..4) == 0;
     let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
     let is_amended = rng.u8(..3) == 0;

@@ -19,7 +19,7 @@ impl Parties {
     pub(crate) const UPDATES: Self = Self(1 << 63);
     pub(crate) const CONTROL: Self = Self(1 << 62);
     pub(crate) const STORE: Self = Self(1 << 61);
-    const NODES_MAX: usize = 61;
+    pub(super) const NODES_MAX: usize = 61;
 
     pub(crate) fn node(number: usize) -> Self {
         assert!(number < Self::NODES_MAX);

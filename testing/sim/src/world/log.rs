@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use event_listener::Event;
 use parking_lot::Mutex;
-use tidewater_host::{Entry, Log, LogError, LogReader};
+use tidewater_host::{Entry, Log, LogError, LogReader, Watched};
 use tidewater_model::Position;
 
 use super::observer::copy_for_record;
@@ -28,7 +28,9 @@ pub(crate) struct Logged {
 
 /// The log itself. Trimming only hides records, so that the checks can still read them.
 pub(crate) struct SimLog {
-    party: Parties,
+    pub(super) party: Parties,
+    /// Whether it is only a record of what real voters have committed. Falsifying it ends that.
+    is_record: Arc<Watched<bool>>,
     records: Mutex<Vec<Logged>>,
     trimmed_before: Mutex<Position>,
     trimmed_at: Mutex<Duration>,
@@ -38,14 +40,24 @@ pub(crate) struct SimLog {
 }
 
 impl SimLog {
-    pub(super) fn new(party: Parties) -> Self {
+    pub(super) fn new(party: Parties, is_record: &Arc<Watched<bool>>) -> Self {
         let (records, trimmed_before, trimmed_at, grown, size) = Default::default();
-        Self { party, records, trimmed_before, trimmed_at, grown, size }
+        Self { party, is_record: Arc::clone(is_record), records, trimmed_before, trimmed_at, grown, size }
     }
 
     /// The first so many records, kept apart from now on.
     pub(crate) fn copy(&self, end: Position) -> Arc<Self> {
-        Arc::new(Self { records: Mutex::new(self.records.lock()[..end as usize].to_vec()), ..Self::new(self.party) })
+        self.falsify();
+        let records = Mutex::new(self.records.lock()[..end as usize].to_vec());
+        Arc::new(Self { records, ..Self::new(self.party, &self.is_record) })
+    }
+
+    fn falsify(&self) {
+        self.is_record.update_if(std::mem::take);
+    }
+
+    pub(super) fn get(&self, position: Position) -> Option<Bytes> {
+        self.records.lock().get(position as usize - 1).map(|record| record.payload.clone())
     }
 
     pub(crate) fn end(&self) -> Position {
@@ -73,18 +85,30 @@ impl SimLog {
     }
 
     fn append(&self, world: &World, payload: &[u8]) -> Result<Position, LogError> {
+        self.ensure_room(world, payload).map(|()| self.add(world, payload))
+    }
+
+    fn ensure_room(&self, world: &World, payload: &[u8]) -> Result<(), LogError> {
         if self.size.lock().is_some_and(|size| self.bytes() + payload.len() as u64 > size) {
             world.observer.count(REFUSED_APPENDS, 1_u64);
             return Err(LogError::Unavailable(NO_SPACE.into()));
         }
-        Ok(self.push(world, payload))
+        Ok(())
+    }
+
+    pub(super) fn trim(&self, world: &World, position: Position) {
+        let mut trimmed_before = self.trimmed_before.lock();
+        world.observer.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
+        if position > *trimmed_before {
+            (*trimmed_before, *self.trimmed_at.lock()) = (position, world.now());
+        }
     }
 
     /// Waits for a record, as only the simulator can: with no delay and through any partition.
     pub(crate) async fn record(&self, position: Position) -> Bytes {
         loop {
-            if let Some(record) = self.records.lock().get(position as usize - 1) {
-                return record.payload.clone();
+            if let Some(payload) = self.get(position) {
+                return payload;
             }
             self.grown.listen().await;
         }
@@ -92,11 +116,17 @@ impl SimLog {
 
     /// Changes or removes records that were acknowledged, as no sound log does.
     pub(crate) fn tamper(&self, change: impl FnOnce(&mut Vec<Logged>)) {
+        self.falsify();
         change(&mut self.records.lock());
     }
 
     /// Appends at once, whatever it is.
     pub(crate) fn push(&self, world: &World, payload: &[u8]) -> Position {
+        self.falsify();
+        self.add(world, payload)
+    }
+
+    pub(super) fn add(&self, world: &World, payload: &[u8]) -> Position {
         self.records.lock().push(Logged { at: world.now(), payload: copy_for_record(payload) });
         self.grown.notify(usize::MAX);
         world.activity.notify(usize::MAX);
@@ -122,6 +152,15 @@ impl LogClient {
         outcome.ok_or_else(|| LogError::Unavailable("no answer".into()))
     }
 
+    fn is_muted(&self) -> bool {
+        self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party))
+    }
+
+    /// Why a script would have this append refused.
+    pub(super) fn refusal(&self, payload: &[u8]) -> Option<LogError> {
+        self.is_muted().then(muted).or_else(|| self.log.ensure_room(&self.world, payload).err())
+    }
+
     /// A real client's own retry, which outlives the failure that it reported.
     fn retry_late(&self, payload: Bytes) {
         let Self { world, party, log } = self.clone();
@@ -138,8 +177,8 @@ impl LogClient {
 #[async_trait]
 impl Log for LogClient {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
-        if self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party)) {
-            return self.request(|_, _| Err(LogError::Unavailable("it refuses appends".into()))).await?;
+        if self.is_muted() {
+            return self.request(|_, _| Err(muted())).await?;
         }
         let copy = payload.clone();
         let outcome = self.request(move |log, world| log.append(world, &copy)).await.and_then(|outcome| outcome);
@@ -163,15 +202,12 @@ impl Log for LogClient {
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
-        let trim = move |log: &SimLog, world: &World| {
-            let mut trimmed_before = log.trimmed_before.lock();
-            world.observer.count("records trimmed", position.saturating_sub(1.max(*trimmed_before)));
-            if position > *trimmed_before {
-                (*trimmed_before, *log.trimmed_at.lock()) = (position, world.now());
-            }
-        };
-        self.request(trim).await
+        self.request(move |log, world| log.trim(world, position)).await
     }
+}
+
+fn muted() -> LogError {
+    LogError::Unavailable("it refuses appends".into())
 }
 
 struct Cursor {

@@ -6,6 +6,7 @@ mod mutator;
 mod network;
 mod observer;
 mod process;
+mod replicated;
 mod scheduler;
 mod store;
 mod witness_disk;
@@ -32,6 +33,7 @@ use self::network::Sockets;
 pub use self::observer::{Coverage, is_in_node};
 pub(crate) use self::observer::{Observer, attributing_to};
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
+pub(crate) use self::replicated::{Files, SEATS, Seats};
 use self::scheduler::{Scheduler, Thread};
 pub(crate) use self::store::{ANCHORS, Bucket, CHECKPOINTS, FAILED_STORE_REQUESTS, REFUSED_PUTS};
 pub(crate) use self::witness_disk::SimDisk;
@@ -59,6 +61,7 @@ pub(crate) struct World {
     sockets: Sockets,
     pub updates: Arc<SimLog>,
     pub control: Arc<SimLog>,
+    pub seats: Seats,
     pub store: Arc<Bucket>,
     /// What some nodes have instead of the store, without knowing it.
     private_store: Mutex<Option<(Parties, Arc<Bucket>)>>,
@@ -79,7 +82,7 @@ impl World {
     }
 
     pub(crate) fn on(core: CoreKind, seed: u64, is_traced: bool) -> Arc<Self> {
-        let scheduler = Scheduler::default();
+        let (scheduler, seats) = (Scheduler::default(), Seats::default());
         Arc::new(Self {
             core,
             thread: scheduler.new_thread(),
@@ -88,8 +91,9 @@ impl World {
             mutator: Mutator::default(),
             clock_errors: Mutex::default(),
             sockets: Sockets::default(),
-            updates: Arc::new(SimLog::new(Parties::UPDATES)),
-            control: Arc::new(SimLog::new(Parties::CONTROL)),
+            updates: Arc::new(SimLog::new(Parties::UPDATES, &seats.are_in_use)),
+            control: Arc::new(SimLog::new(Parties::CONTROL, &seats.are_in_use)),
+            seats,
             store: Arc::default(),
             private_store: Mutex::default(),
             private_logs: Mutex::default(),
@@ -115,6 +119,7 @@ impl World {
     pub(crate) fn end(&self) -> u64 {
         self.scheduler.kill_all();
         self.sockets.clear();
+        self.seats.clear();
         self.scheduler.digest()
     }
 

@@ -70,12 +70,21 @@ type Connection = mpsc::UnboundedSender<(Duration, Bytes)>;
 pub(super) struct SimNetwork {
     world: Arc<World>,
     party: Parties,
+    /// Whom faults take the other end for, if not for its node.
+    others: Option<Parties>,
+    /// The log's voters talk all the time, and a fault that waits for activity is not aimed at that.
+    is_activity: bool,
     connections: Mutex<BTreeMap<Address, (Parties, Connection)>>,
 }
 
 impl SimNetwork {
     pub(super) fn new(world: &Arc<World>, party: Parties) -> Self {
-        Self { world: Arc::clone(world), party, connections: Mutex::default() }
+        Self { world: Arc::clone(world), party, others: None, is_activity: true, connections: Mutex::default() }
+    }
+
+    /// For a voter of the real log, or a client of it.
+    pub(super) fn of_log(world: &Arc<World>, party: Parties, others: Option<Parties>) -> Arc<Self> {
+        Arc::new(Self { others, is_activity: false, ..Self::new(world, party) })
     }
 
     fn connect(&self, address: &Address) -> (Parties, Connection) {
@@ -102,13 +111,15 @@ impl Network for SimNetwork {
         let (to, connection) = connections.entry(address.clone()).or_insert_with(|| self.connect(address));
         let arrival = world.now() + world.link_faults.latency(self.party, *to, &mut world.rng());
         drop(connection.unbounded_send((arrival, world.mutator.pass(Channel::Frames, message))));
-        world.activity.notify(usize::MAX);
+        if self.is_activity {
+            world.activity.notify(usize::MAX);
+        }
     }
 
     async fn call(&self, address: &Address, request: Bytes) -> Result<Bytes, Unreachable> {
         let (reply, response) = oneshot::channel();
         let (_waiting, gave_up) = oneshot::channel();
-        let calling = carry_call(Arc::clone(&self.world), self.party, address.clone(), request, gave_up);
+        let calling = carry_call(Arc::clone(&self.world), (self.party, self.others), address.clone(), request, gave_up);
         self.world.spawn(calling.map(|response| drop(reply.send(response))));
         let response = response.await.ok().flatten();
         response.ok_or_else(|| Unreachable { address: address.clone(), reason: String::new() })
@@ -117,12 +128,12 @@ impl Network for SimNetwork {
 
 async fn carry_call(
     world: Arc<World>,
-    from: Parties,
+    (from, to): (Parties, Option<Parties>),
     address: Address,
     request: Bytes,
     gave_up: oneshot::Receiver<Infallible>,
 ) -> Option<Bytes> {
-    let to = world.sockets.party(&address);
+    let to = to.unwrap_or_else(|| world.sockets.party(&address));
     world.travel(from, to).await.then_some(())?;
     let (request, (reply, response)) = (world.mutator.pass(Channel::Requests, request), oneshot::channel());
     let answering = world.sockets.listener(&address).map(|Listener { node, thread, service, .. }| {

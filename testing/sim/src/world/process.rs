@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewater_host::{Address, Host, Lanes, Runtime, Service};
+use tidewater_host::{Address, Host, Lanes, Log, Runtime, Service};
 use tidewater_worker::CoreKind;
 
 use super::log::LogClient;
 use super::network::SimNetwork;
 use super::observer::attributed;
+use super::replicated::RecordedClient;
 use super::scheduler::Thread;
 use super::store::StoreClient;
 use super::witness_disk::DiskClient;
@@ -57,7 +58,10 @@ impl Process {
 
     pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>, witness_disk: &Arc<SimDisk>) -> Host {
         let (world, party) = (&self.world, Parties::node(self.node));
-        let log = |log: &Arc<SimLog>| Arc::new(LogClient { world: world.clone(), party, log: log.clone() });
+        let log = |log: &Arc<SimLog>| -> Arc<dyn Log> {
+            let model = LogClient { world: world.clone(), party, log: log.clone() };
+            if world.seats.are_in_use() { Arc::new(RecordedClient::new(model, self.clone())) } else { Arc::new(model) }
+        };
         let store = |remote_for, bucket| Arc::new(StoreClient { world: world.clone(), remote_for, bucket });
         let private = world.private_logs.lock().get(&self.node).cloned();
         let [updates, control] = private.unwrap_or_else(|| [&world.updates, &world.control].map(Arc::clone));
