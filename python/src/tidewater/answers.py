@@ -181,6 +181,14 @@ class Subscriber(Stamp, frozen=True, kw_only=True):
     scored: bool = True
 
 
+class Screening(Stamp, frozen=True, kw_only=True):
+    """A number's score, which is 0 if the graph does not have it. `scored` is as a subscriber's."""
+
+    id: int
+    score: int
+    scored: bool = True
+
+
 class Ring(Struct, frozen=True):
     """A suspicious community. `flagged` is a count."""
 

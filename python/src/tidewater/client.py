@@ -213,8 +213,13 @@ class Client:
         """The size and health of the cluster."""
         return self._read(Status, "/v1/status", {})
 
+    def screen(self, number: int | str) -> Screening:
+        """The score of an id, or of a number as it was dialled, which is 0 if it is unknown. This is the cheapest read."""
+        written = quote(number, safe="+") if isinstance(number, str) else f"id:{operator.index(number)}"
+        return self._read(Screening, f"/v1/screen/{written}", {})
+
     def subscriber(self, id: int) -> Subscriber | None:
-        """One score, or None for a number with no calls and no flag. This is by far the cheapest read."""
+        """One subscriber's community and score, or None for a number with no calls and no flag."""
         return self._find(Subscriber, f"/v1/subscribers/id:{operator.index(id)}", {})
 
     def lookup(self, ids: Iterable[int]) -> Found:

@@ -39,6 +39,8 @@ pub struct Report {
     pub acknowledgement: Latency,
     /// From when a read was due until it was answered.
     pub read: Latency,
+    /// Further screenings, each of which gave what its number's home gave for the same superstep.
+    pub screenings_checked: u64,
     /// Attempts to write a batch that had to be repeated.
     pub refused_writes: u64,
     /// The longest that one substream was kept waiting by its generator, in all. Unless it is near 0, use more
@@ -222,6 +224,7 @@ impl Report {
             worker_busy_s: steady.map(|(was, now)| now.busy_ms.saturating_sub(was.busy_ms) as f64 / 1e3),
             replicas: last.replicas.len(),
             workers: last.worker_count,
+            screenings_checked: 0,
             faults: Vec::new(),
             out_of_step: recorder.out_of_step(start),
             export: None,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use futures::future::{OptionFuture, try_join_all};
@@ -91,9 +92,15 @@ impl Session {
         let start = self.start(plan)?;
         state.recorder().periods = Periods::new(plan, start);
 
+        let checked = AtomicU64::new(0);
         let measured = async {
-            let (writers, reads) =
-                tokio::join!(self.write(writers, start, plan.duration), readers::read(state.clone(), plan, start));
+            let reading = async {
+                tokio::select! {
+                    outcome = readers::read(state.clone(), plan, start) => outcome,
+                    wrong = readers::check_screenings(state, plan, &checked), if plan.read_mix.screenings > 0.0 => Err(wrong),
+                }
+            };
+            let (writers, reads) = tokio::join!(self.write(writers, start, plan.duration), reading);
             reads?;
             Ok::<_, Error>((writers?, state.now() - start, state.reading().await?))
         };
@@ -120,7 +127,7 @@ impl Session {
         });
         let began_s =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(state.now() - start).as_secs_f64();
-        Ok(Report { faults: recoveries.collect(), export, began_s, generator_late_s: starved.as_secs_f64(), ..report })
+        Ok(Report { faults: recoveries.collect(), screenings_checked: checked.into_inner(), export, began_s, generator_late_s: starved.as_secs_f64(), ..report })
     }
 
     /// A run starts on a whole second of the session, so that the timeline's seconds are its own.

@@ -24,6 +24,9 @@ impl Display for Report {
         writeln!(out)?;
         row(out, "updates", format!("{:.0} a second, {} batches refused", self.updates_per_s, self.refused_writes))?;
         row(out, "reads", format!("{:.0} a second, {} refused", self.reads_per_s, self.read.misses))?;
+        if self.screenings_checked > 0 {
+            row(out, "screenings", format!("{} held against their homes, and equal", self.screenings_checked))?;
+        }
         if let Some(second) = self.worst_second {
             row(out, "slowest update", format!("was due in second {second}"))?;
         }

@@ -35,7 +35,7 @@ pub use marks::{MarkDetails, Marked};
 pub use problem::{Conflict, Problem};
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{
-    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Stamp, Stamped, Subscriber,
+    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Screening, Stamp, Stamped, Subscriber,
     Wanted,
 };
 pub use rules::{

@@ -108,6 +108,18 @@ pub struct Subscriber {
     pub scored: bool,
 }
 
+/// What a switch is told of a number as a call is set up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Screening {
+    /// The id that the number was taken for.
+    pub id: u64,
+    /// From 0 to 1000 under the programs that ship, and 0 for a number that is not in the graph.
+    pub score: u64,
+    /// False for a hub under a model that does not score hubs. Its `score` is then 0, and says nothing.
+    #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]
+    pub scored: bool,
+}
+
 /// The head of the ring list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rings {

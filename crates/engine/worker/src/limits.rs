@@ -245,6 +245,8 @@ pub(crate) mod service {
     pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(500);
     /// So many questions about pins may hold excerpts at once, each of a few megabytes.
     pub(crate) const EXCERPTS_MAX: usize = 8;
+    /// The same for changes of scores. Every gateway asks every worker for those, so an idle cluster is asked seldom.
+    pub(crate) const SCORES_HOLD: Duration = Duration::from_secs(4);
     /// A longer ranking is too much work for the network's thread, which supersteps need.
     pub(crate) const INLINE_RANKING_MAX: usize = 1000;
 }

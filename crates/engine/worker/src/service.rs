@@ -20,7 +20,7 @@ use crate::WorkerState;
 use crate::alert_searches::AlertSearches;
 use crate::checks::call_back;
 use crate::limits::alert_searches::SEARCH_TIME;
-use crate::limits::service::{EXCERPTS_MAX, INLINE_RANKING_MAX, WATCH_HOLD};
+use crate::limits::service::{EXCERPTS_MAX, INLINE_RANKING_MAX, SCORES_HOLD, WATCH_HOLD};
 use crate::scans::ScanScheduler;
 
 pub(crate) struct WorkerService {
@@ -31,6 +31,8 @@ pub(crate) struct WorkerService {
     /// Held by a question for as long as it may have an excerpt of the graph.
     excerpts: Semaphore,
     alert_searches: AlertSearches,
+    /// Likewise the gateways that are loading scores, which screenings wait for.
+    score_pages: Semaphore,
     queries: ScanScheduler,
 }
 
@@ -56,6 +58,7 @@ impl WorkerService {
             scans: Semaphore::new(1),
             excerpts: Semaphore::new(EXCERPTS_MAX),
             alert_searches: AlertSearches::new(),
+            score_pages: Semaphore::new(1),
             queries: ScanScheduler::new(&worker.host.runtime, worker.config.memory_limit),
         }
     }
@@ -106,6 +109,14 @@ impl WorkerService {
             ToWorker::Vertices { proof, ids, reply } => {
                 let published = versions.at_least(proof);
                 reply.with(published.map(|it| (it.summary.stamp, ids.into_iter().map(|id| it.get(id)).collect())))
+            }
+            ToWorker::ScoreChanges { buckets, after, through, limit, reply } => {
+                reply.with(host.runtime.within(SCORES_HOLD, versions.score_changes(&buckets, after, through, limit)).await)
+            }
+            ToWorker::Scores { proof, buckets, limit, reply } => {
+                let (permit, published) = (self.score_pages.acquire().await, versions.at_least(proof));
+                let page = move || published.map(|it| (it.proof().superstep, it.table.scores(&buckets, limit)));
+                self.in_background(permit, || reply.with(page())).await
             }
             ToWorker::Ranking { proof, program, limit, reply } => {
                 let permit = if limit > INLINE_RANKING_MAX { Some(self.scans.acquire().await) } else { None };

@@ -2,6 +2,7 @@
 //!
 //! - A [`Writer`] logs records, and acknowledges them once they are safe. [`Outcomes`] say what has become of each.
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back.
+//! - A [`Screener`] answers the commonest of them, one number's score, from the gateway's own memory.
 //! - A [`Monitor`] says whether those supersteps are keeping up.
 //!
 //! [`Frontend::connect`] makes the first two. This crate knows neither HTTP nor partitions.
@@ -13,6 +14,7 @@ mod connect;
 mod health;
 mod limits;
 mod read;
+mod screen;
 mod subscribe;
 mod window_end;
 mod write;
@@ -21,6 +23,7 @@ pub use self::clock::{Present, WrongClock};
 pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor, ZoneHarm, ZoneLoss};
 pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
+pub use self::screen::{Screener, ScreeningFigures};
 pub use self::subscribe::Subscription;
 pub use self::window_end::Dates;
 pub use self::write::{OutcomeUnknown, Outcomes, UnverifiedLogs, Writer};

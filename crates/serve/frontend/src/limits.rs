@@ -101,6 +101,26 @@ pub(crate) mod read_selector {
     pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
 }
 
+pub(crate) mod screen {
+    use super::Duration;
+
+    /// How long a screening waits for a table that has been keeping up, before it asks the home.
+    pub(crate) const TABLE_PATIENCE: Duration = Duration::from_millis(100);
+    /// A home whose changes have not come so long after their superstep may be frozen, so its backup is asked too.
+    pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(5);
+    /// Longer than a worker holds the question back.
+    pub(crate) const CHANGES_LIMIT: Duration = Duration::from_secs(5);
+    /// The least time between two attempts at one worker.
+    pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+    /// So many changes take about a millisecond.
+    pub(crate) const CHANGES_PER_TURN: usize = 2048;
+    /// A worker reads its whole index for each page, and a gateway takes one in within milliseconds.
+    pub(crate) const PAGE_SCORES: u64 = 1 << 18;
+    pub(crate) const PAGES_AT_ONCE: usize = 32;
+    pub(crate) const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+    pub(crate) const PAGE_LIMIT: Duration = Duration::from_secs(60);
+}
+
 pub(crate) mod subscribe {
     use super::Duration;
 

@@ -1,7 +1,7 @@
 //! The HTTP API: validates writes into the log, and answers reads from completed supersteps.
 //!
 //! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by
-//! workers, so any number of gateways can serve one cluster and any of them can die.
+//! workers or from a copy of their scores, so any number of gateways can serve one cluster and any of them can die.
 //!
 //! Each module imports only from the rows below its own:
 //!
@@ -63,6 +63,7 @@ use crate::state::GatewayState;
 ///     tls: None,
 ///     tokens_file: Some("tokens".into()),
 ///     token_request_rate: None,
+///     screening_bytes: None,
 ///     audit_file: "audit.log".into(),
 ///     insecure: false,
 ///     numbering: "GB".parse()?,

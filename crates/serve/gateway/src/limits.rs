@@ -89,6 +89,8 @@ impl Resource {
 /// The requests that one token may make in a second, unless the settings say otherwise. They take about a core, and
 /// through two gateways they allow one client 20,000 reads a second.
 pub const TOKEN_REQUEST_RATE: NonZero<u32> = NonZero::new(12_000).unwrap();
+/// So many screenings count as one request. A token may then make 240,000 a second, which is what several cores answer.
+pub const SCREENINGS_PER_REQUEST: u32 = 20;
 /// Each so many bytes of an answer count as one more request.
 pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
 /// A request that is refused for its budget or its rights counts as this many. It does nobody any good, and a client
@@ -155,6 +157,17 @@ pub const UNLOGGED_CHUNK_SECONDS: u32 = 24 * 3600;
 pub const UNSENT_INDEX_BYTES_MAX: u64 = 2 << 30;
 /// The least that one of its nodes counts as.
 pub const NODE_BYTES_MIN: u64 = 128 << 10;
+
+/// A request has queued if it has waited so long for a thread,
+pub const QUEUE_LIMIT: Duration = Duration::from_millis(5);
+/// while at least so many others began.
+pub const QUEUED_REQUESTS_MIN: u64 = 128;
+/// A gateway is overloaded once most requests have queued in two windows of this length.
+pub const OVERLOAD_WINDOW: Duration = Duration::from_millis(100);
+/// The least time between two of one connection's refusals for that. A thousand connections then cost a twentieth of a core.
+pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+/// The memory for scores, unless the settings say otherwise. It holds 89 million that are above 0.
+pub const SCREENING_BYTES: u64 = 1 << 30;
 
 /// Connections that have shown no token.
 pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;
@@ -225,6 +238,8 @@ pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 250_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);
+/// Even a screening that wants no wait is given so long to reach a superstep which is known to be complete.
+pub const FLOOR_WAIT_MIN: Duration = Duration::from_millis(250);
 /// How long each step of an operator's order may take.
 pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 /// A ring list longer than this counts as an inquiry.

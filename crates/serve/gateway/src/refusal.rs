@@ -110,6 +110,7 @@ impl From<ReadError> for Refusal {
     fn from(error: ReadError) -> Self {
         match &error {
             ReadError::UnknownProgram(_) => Self::malformed(format!("{error}; /v1/status lists those that it does")),
+            ReadError::NoScore => Self::malformed(format!("{error}; /v1/status lists the programs and their columns")),
             // Not 503, since trying again does not help.
             ReadError::SwitchedOff(off) => {
                 let advice = format!("`tidewater program on {}` has it tried again", off.program);

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::GatewayConfig;
 use crate::cluster::Cluster;
+use crate::limits::SCREENING_BYTES;
 use crate::programs::ResolvePrograms;
 use crate::reads::past::Past;
 use crate::reads::pins::Pins;
@@ -64,7 +65,8 @@ impl GatewayState {
         scorers: Scorers,
         config: &GatewayConfig,
     ) -> Self {
-        let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
+        let cluster = Arc::new(Cluster::new(host, config.screening_bytes.unwrap_or(SCREENING_BYTES)));
+        let metrics = Arc::new(Metrics::new());
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
             writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone(), config)),

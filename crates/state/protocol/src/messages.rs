@@ -14,7 +14,7 @@ use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
 use crate::log_fault::LogFault;
 use crate::record_id::RecordId;
-use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Trigger, VertexResult};
+use crate::results::{BucketScores, BucketSet, News, PinId, PinMoment, PinnedQuery, Proof, Stamp, Stamped, Trigger, VertexResult};
 use crate::rpc::{Request, ask, requests};
 use crate::sickness::CheckResults;
 use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
@@ -259,6 +259,13 @@ requests! {
         CopySources -> Option<(Position, crate::sources::SourcesCopy)>;
         /// Since which superstep it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
         Rises { proof: Proof, program: usize } -> Option<(Superstep, Vec<u64>)>;
+        /// The scores that have changed `after` a superstep, unless they are more than `limit`. They go up to a completed
+        /// superstep of that term if it can still tell, and otherwise to the next that it has staged. `None` after a while.
+        ScoreChanges { buckets: BucketSet, after: Proof, through: Option<Stamp>, limit: usize }
+            -> Option<crate::results::ScoreChanges>;
+        /// The scores of those buckets, or of the first that have `limit` between them, and their completed superstep.
+        /// `None` as for `Vertices`.
+        Scores { proof: Proof, buckets: BucketSet, limit: u64 } -> Option<(Superstep, BucketScores)>;
     }
 }
 

@@ -92,6 +92,7 @@ fn config(settings: settings::Gateway, insecure: bool, imports_in_store_only: bo
         tls,
         tokens_file: settings.tokens,
         token_request_rate: settings.token_request_rate,
+        screening_bytes: settings.screening_memory.map(|size| size.as_u64()),
         audit_file,
         insecure,
         imports_in_store_only,

@@ -20,7 +20,7 @@ use tidewater_api::{
     Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
     IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved, Interest, LogEnd, Marked,
     MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
-    ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
+    ReservedIds, Retirement, Ring, Rings, Screening, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus,
     Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
@@ -334,6 +334,21 @@ impl Client {
     /// What the cluster's first program, which must be a score, says of a subscriber, if the graph has it.
     pub async fn subscriber(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Option<Subscriber>>, Error> {
         self.results(id, None, wanted).await
+    }
+
+    /// A number's score, which is 0 if the graph does not have it. Gateways answer this from their own memory, so it is
+    /// the read to make for every call.
+    pub async fn screen(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Screening>, Error> {
+        self.session.read(&format!("/v1/screen/id:{id}"), &[], wanted).await
+    }
+
+    /// The same for a number as it was dialled, such as `+44 7700 900123` or, in the gateways' region, `07700900123`.
+    pub async fn screen_dialled(&self, number: &str, wanted: Wanted) -> Result<Stamped<Screening>, Error> {
+        let escaped = number.bytes().map(|byte| match byte {
+            b'0'..=b'9' | b'+' => char::from(byte).to_string(),
+            _ => format!("%{byte:02X}"),
+        });
+        self.session.read(&format!("/v1/screen/{}", String::from_iter(escaped)), &[], wanted).await
     }
 
     /// What any program says of a vertex, by default the cluster's first. `T` has the program's columns as fields.

@@ -312,6 +312,10 @@ pub struct Gateway {
     /// How many requests one token may make in a second. Further ones wait [default: 12000]
     #[arg(long, env = "TIDEWATER_TOKEN_REQUEST_RATE", value_name = "COUNT")]
     pub token_request_rate: Option<NonZero<u32>>,
+    /// The memory for a gateway's copy of the scores, at 12 bytes for each above 0 in each replica. Numbers that do not fit
+    /// are screened by the workers [default: 1GiB]
+    #[arg(long, env = "TIDEWATER_SCREENING_MEMORY", value_name = "SIZE")]
+    pub screening_memory: Option<Written<ByteSize>>,
     /// Keep no copy of bulk imports in the log, for one that is too large for its disks. Their rows are then only as safe
     /// as the store, as after trimming [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_IN_STORE_ONLY", value_name = "BOOL")]

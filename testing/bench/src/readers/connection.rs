@@ -9,7 +9,6 @@ use std::sync::Arc;
 use reqwest::Url;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tidewater_client::{CUTOFF_HEADER, Credentials, SUPERSTEP_HEADER, Stamp};
-use tidewater_model::VertexId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -17,6 +16,8 @@ use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+
+use super::ScheduledRead;
 
 const HEADERS_MAX: usize = 64;
 /// Room for the whole of an ordinary answer.
@@ -50,7 +51,7 @@ impl Endpoint {
         let token = credentials.token.as_ref().map(|token| format!("Authorization: Bearer {}\r\n", token.trim()));
         let headers = format!("Host: {address}\r\n{}", token.unwrap_or_default());
         let addresses = url.socket_addrs(|| None)?;
-        Ok(Self { addresses, tls, path: format!("{}/v1/subscribers", url.path().trim_end_matches('/')), headers })
+        Ok(Self { addresses, tls, path: format!("{}/v1", url.path().trim_end_matches('/')), headers })
     }
 
     pub(super) async fn connect(&self) -> io::Result<Connection> {
@@ -80,17 +81,22 @@ pub(super) struct Connection {
     buffer: Vec<u8>,
 }
 
-impl Connection {
+/// How a gateway has answered.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Outcome {
     /// The superstep that the answer comes from, whether or not it knows the number, or `None` for a refusal.
-    pub(super) async fn read(
-        &mut self,
-        endpoint: &Endpoint,
-        id: VertexId,
-        floor: Option<Stamp>,
-    ) -> io::Result<Option<Stamp>> {
+    pub stamp: Option<Stamp>,
+    /// A gateway closes the connection after some refusals.
+    pub is_closing: bool,
+}
+
+impl Connection {
+    pub(super) async fn read(&mut self, endpoint: &Endpoint, read: &ScheduledRead, floor: Stamp) -> io::Result<Outcome> {
         self.buffer.clear();
-        write!(self.buffer, "GET {}/{id}", endpoint.path)?;
-        if let Some(Stamp { superstep, cutoff }) = floor {
+        let route = if read.is_screening { "screen" } else { "subscribers" };
+        write!(self.buffer, "GET {}/{route}/{}", endpoint.path, read.id)?;
+        if read.has_floor {
+            let Stamp { superstep, cutoff } = floor;
             write!(self.buffer, "?min_superstep={superstep}&min_cutoff={cutoff}")?;
         }
         write!(self.buffer, " HTTP/1.1\r\n{}\r\n", endpoint.headers)?;
@@ -101,14 +107,14 @@ impl Connection {
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            if let httparse::Status::Complete(stamp) = parse_answer(&self.buffer)? {
-                return Ok(stamp);
+            if let httparse::Status::Complete(outcome) = parse_answer(&self.buffer)? {
+                return Ok(outcome);
             }
         }
     }
 }
 
-fn parse_answer(bytes: &[u8]) -> io::Result<httparse::Status<Option<Stamp>>> {
+fn parse_answer(bytes: &[u8]) -> io::Result<httparse::Status<Outcome>> {
     let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
     let mut head = httparse::Response::new(&mut headers);
     let httparse::Status::Complete(head_bytes) = head.parse(bytes).map_err(io::Error::other)? else {
@@ -123,7 +129,9 @@ fn parse_answer(bytes: &[u8]) -> io::Result<httparse::Status<Option<Stamp>>> {
         return Ok(httparse::Status::Partial);
     }
     let stamp = number(SUPERSTEP_HEADER).zip(number(CUTOFF_HEADER)).filter(|_| matches!(head.code, Some(200 | 404)));
-    Ok(httparse::Status::Complete(stamp.map(|(superstep, cutoff)| Stamp { superstep, cutoff })))
+    let is_closing = head.headers.iter().any(|it| it.name.eq_ignore_ascii_case("connection") && it.value == b"close");
+    let stamp = stamp.map(|(superstep, cutoff)| Stamp { superstep, cutoff });
+    Ok(httparse::Status::Complete(Outcome { stamp, is_closing }))
 }
 
 #[cfg(test)]
@@ -155,7 +163,7 @@ mod tests {
             [(200, stamp, answered), (404, stamp, answered), (404, "", None), (503, "", None)]
         {
             let answer = format!("HTTP/1.1 {status} \r\n{headers}Content-Length: 2\r\n\r\n{{}}").into_bytes();
-            assert_eq!(parse_answer(&answer).unwrap(), Complete(expected));
+            assert_eq!(parse_answer(&answer).unwrap(), Complete(Outcome { stamp: expected, is_closing: false }));
             assert!((0..answer.len()).all(|length| parse_answer(&answer[..length]).unwrap() == Partial));
         }
     }

@@ -1,6 +1,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
+use parking_lot::Mutex;
 use tidewater_workload::Model;
 
 use super::*;
@@ -47,7 +48,7 @@ async fn reads_of_every_kind_are_answered_beside_a_frozen_gateway_and_a_dead_one
     });
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
     let dead = url_of(&TcpListener::bind("127.0.0.1:0").unwrap());
-    let read_mix = ReadMix { floorless: 0.25, unknown: 0.5 };
+    let read_mix = ReadMix { floorless: 0.25, unknown: 0.5, screenings: 0.0 };
     for other in [url_of(&frozen), dead] {
         let state = session(&[other, running.clone()]);
         let plan = Plan { reads: 400.0, read_mix, ..plan(Model::new(5_000, 1), 1.0, 1) };
@@ -64,11 +65,39 @@ async fn reads_of_every_kind_are_answered_beside_a_frozen_gateway_and_a_dead_one
 #[tokio::test]
 async fn an_answer_that_is_older_than_an_earlier_one_is_noticed() {
     let url = gateway(|line| if line.contains("subscribers/4 ") { 4 } else { 5 });
-    let balancer = Balancer::new(vec![Endpoint::new(&url, &Default::default()).unwrap()], 1);
-    let seen = Mutex::new(Stamp { superstep: 0, cutoff: 0 });
-    let readers = Readers { state: session(&[url]), seen, went_back: OnceLock::new() };
+    let endpoints = vec![Endpoint::new(&url, &Default::default()).unwrap()];
+    let readers = Readers::new(&session(&[url]));
     for (id, has_gone_back) in [(4, false), (5, false), (5, false), (4, true)] {
-        readers.make(ScheduledRead { due: readers.state.now(), id, has_floor: false }, &balancer).await;
+        let (sender, reads) = unbounded_channel();
+        sender.send(vec![ScheduledRead { due: readers.state.now(), id, has_floor: false, is_screening: false }]).unwrap();
+        drop(sender);
+        let (thread, endpoints) = (readers.clone(), endpoints.clone());
+        joined(spawn_blocking(move || thread.run_thread(endpoints, reads))).await.unwrap();
         assert_eq!(readers.went_back.get().is_some(), has_gone_back);
     }
+}
+
+#[tokio::test]
+async fn a_stall_that_outlasts_its_reads_costs_no_connection_and_those_reads_are_never_sent() {
+    let (thaw, requests) = (Arc::new(OnceLock::new()), Arc::new(Mutex::new(Vec::new())));
+    let (thawed, noted) = (thaw.clone(), requests.clone());
+    let url = gateway(move |line| {
+        // Each connection has a thread of its own.
+        noted.lock().push((std::thread::current().id(), line.contains("/v1/screen/")));
+        *thawed.wait()
+    });
+    let state = session(&[url]);
+    let read_mix = ReadMix { screenings: 1.0, ..ReadMix::default() };
+    let plan = Plan { reads: 1000.0, read_mix, ..plan(Model::new(5_000, 1), 1.0, 7) };
+    let thawing = async {
+        while state.recorder().progress.unanswered_reads < 500 {
+            sleep(SWEEP_INTERVAL).await;
+        }
+        thaw.set(1).unwrap();
+    };
+    tokio::join!(read(state.clone(), &plan, state.now()), thawing).0.unwrap();
+    let (Latency { count, misses, .. }, requests) = (state.recorder().periods.reads().summary(), requests.lock());
+    let connections = std::collections::HashSet::<_>::from_iter(requests.iter().map(|(thread, _)| thread)).len();
+    assert!(count == 7000 && misses < count && connections <= 96, "{misses} missed, on {connections} connections");
+    assert!(requests.len() <= 7000 - 500 + 96 && requests.iter().all(|&(_, is_screening)| is_screening));
 }

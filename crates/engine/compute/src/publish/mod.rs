@@ -4,6 +4,7 @@ mod digest;
 mod history;
 mod pins;
 mod publisher;
+mod scores;
 mod seal;
 mod table;
 mod versions;

@@ -15,11 +15,13 @@ use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::results::{Layout, Summary, VertexResult};
+use tidewater_protocol::homes::BUCKETS;
+use tidewater_protocol::results::{BucketScores, BucketSet, Layout, PackedScore, Summary, VertexResult};
 
 use self::terms::BucketFilter;
 use super::digest::RunningDigest;
 use super::history::History;
+use super::scores::ScoreLog;
 use super::seal::{Seal, ensure_whole, seal};
 use crate::exchange::{Channel, Inbox};
 use crate::rounds::RankChange;
@@ -44,6 +46,7 @@ pub struct Table {
     /// For each program, its groups by rank and key. Empty except at the ranking's home and its backup.
     rankings: Vec<Ranking>,
     history: History,
+    scores: ScoreLog,
     digest: RunningDigest,
 }
 
@@ -66,6 +69,7 @@ impl Table {
             fields,
             rankings,
             history: History::new(layout, rank),
+            scores: ScoreLog::new(layout),
             digest: RunningDigest::new(&layout.epoch, rank),
         }
     }
@@ -77,6 +81,7 @@ impl Table {
         self.pages.catch_up(&source.pages);
         self.rankings.clone_from(&source.rankings);
         self.history.clone_from(&source.history);
+        self.scores.clone_from(&source.scores);
     }
 
     pub fn layout(&self) -> &Arc<Layout> {
@@ -85,6 +90,38 @@ impl Table {
 
     pub fn history(&self) -> &History {
         &self.history
+    }
+
+    pub(super) fn score_log(&self) -> &ScoreLog {
+        &self.scores
+    }
+
+    /// The scores of some buckets, or of the first that have `limit` between them. This reads the whole index.
+    pub fn scores(&self, buckets: &BucketSet, limit: u64) -> BucketScores {
+        let mut count = 0;
+        let fitting = buckets.iter().take_while(|&bucket| {
+            let fits = count <= limit;
+            count += self.scores.tally(bucket).count;
+            fits
+        });
+        let (homes, mut places, mut scores) = (self.layout.epoch.homes(), vec![None; BUCKETS], Vec::new());
+        for bucket in fitting {
+            places[bucket] = Some(scores.len() as u16);
+            scores.push(Vec::new());
+        }
+        for slot in self.index.slots_from(0) {
+            let id = self.index.id(slot);
+            if let Some(place) = places[homes.bucket(id)] {
+                let score = self.score_in(self.checked_record(slot));
+                scores[usize::from(place)].extend((!score.is_zero()).then_some((id, score)));
+            }
+        }
+        scores.iter_mut().for_each(|scores| scores.sort_unstable());
+        scores
+    }
+
+    fn score_in(&self, record: &[u8]) -> PackedScore {
+        self.scores.program().map(|program| self.scores.read(&record[self.fields[program].clone()])).unwrap_or_default()
     }
 
     /// This worker's share of the digest of all results.
@@ -156,6 +193,7 @@ impl Table {
         self.absorb_some(inbox)?;
         self.shrink();
         self.history.close(summary);
+        self.scores.close(summary.stamp.superstep);
         Ok(())
     }
 
@@ -273,6 +311,7 @@ impl Table {
         // A corrupt row would otherwise pass into the history, and the rest of the record would get a new seal.
         ensure_whole(is_sealed(id, record));
         self.history.note(id, program, &record[field.clone()], row);
+        self.scores.note(id, program, &record[field.clone()], row);
         self.digest.note_row(program, id, &record[field.clone()], row);
         put(id, record, field, row);
     }

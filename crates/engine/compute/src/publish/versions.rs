@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_host::Watched;
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_protocol::memory::{EMPTY_BYTES_MAX, FULL_PERCENT, slots_percent};
-use tidewater_protocol::results::{News, Proof, Summary, VertexResult, WorkerReport};
+use tidewater_protocol::results::{BucketSet, News, Proof, ScoreChanges, Stamp, Summary, VertexResult, WorkerReport};
 
 use super::table::Table;
 use crate::limits::publish_versions::STAGED_MAX;
@@ -53,7 +53,7 @@ struct State {
 
 impl ResultVersions {
     pub(crate) fn stage(&self, published: Arc<Published>) {
-        self.0.with(|state| {
+        self.0.update(|state| {
             state.staged.push(published);
             state.staged.drain(..state.staged.len().saturating_sub(STAGED_MAX));
         });
@@ -105,6 +105,23 @@ impl ResultVersions {
     pub fn graph_percent(&self, started_bytes: u64) -> u64 {
         let summary = self.0.with(|state| state.completed.as_ref().map(|newest| Arc::clone(&newest.summary)));
         summary.map_or(0, |summary| graph_percent(&summary.workers, started_bytes))
+    }
+
+    /// Waits until it can say what has become of some buckets' scores `after` a superstep. The answer goes `through` a
+    /// completed superstep of the same term if it can still tell, and otherwise to the next that is staged or complete.
+    pub async fn score_changes(
+        &self,
+        buckets: &BucketSet,
+        after: Proof,
+        through: Option<Stamp>,
+        limit: usize,
+    ) -> ScoreChanges {
+        let least = through.map_or(after.superstep.saturating_add(1), |stamp| stamp.superstep);
+        let is_fit = |it: &&Arc<Published>| it.proof().has_layout_of(after) && it.proof().superstep >= least;
+        let published = self.0.until(|state| state.completed.iter().chain(&state.staged).find(is_fit).cloned()).await;
+        let log = published.table.score_log();
+        let stamp = through.filter(|stamp| log.reaches_back_to(stamp.superstep)).unwrap_or(published.summary.stamp);
+        log.changes(buckets, after.superstep, stamp, limit)
     }
 
     /// Waits for a completed superstep after this one.

@@ -59,7 +59,7 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    fn is_met_by(&self, stamp: Stamp) -> bool {
+    pub(crate) fn is_met_by(&self, stamp: Stamp) -> bool {
         stamp.superstep >= self.min_superstep && stamp.cutoff >= self.min_cutoff
     }
 }
@@ -99,6 +99,9 @@ pub enum ReadError {
     /// The cluster does not run this program.
     #[error("this cluster does not run the program \"{0}\"")]
     UnknownProgram(String),
+    /// A screening has named a program that gives no scores, or the cluster runs none that does.
+    #[error("a screening needs a program with a column of whole numbers named score")]
+    NoScore,
     /// The cluster has switched this program off.
     #[error("{0}, and is switched off")]
     SwitchedOff(SwitchOff),
@@ -233,20 +236,27 @@ impl Reader {
     /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
     /// what is left of the wait.
     pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {
-        let ReaderState { host, selector, common_floor, updates, .. } = &*self.0;
+        let ReaderState { host, selector, .. } = &*self.0;
         let began = host.runtime.now();
         let left_of = |limit: Duration| (began + limit).saturating_sub(host.runtime.now());
-        // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
-        let limit = wanted.wait.max(READ_LIMIT);
-        let (floor, vouching) =
-            join(host.runtime.within(limit, common_floor.find()), updates.log.ensure_own(limit)).await;
-        let floor = floor.ok_or(ReadError::Unconfirmed)?;
-        vouching?;
+        let floor = self.common_floor(wanted.wait).await?;
+        // Even a read that wants no wait is given time to hear of a superstep that is complete.
         let least = Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) };
         if selector.view().recent_summary(least).now_or_never().is_none() {
             drop(Box::pin(selector.summary(least)).await);
         }
         Ok(Wanted { min_superstep: wanted.min_superstep.max(floor), wait: left_of(wanted.wait), ..wanted })
+    }
+
+    /// That floor alone. It is looked for even if `wait` leaves no time for that.
+    pub async fn common_floor(&self, wait: Duration) -> Result<Superstep, ReadError> {
+        let ReaderState { host, common_floor, updates, .. } = &*self.0;
+        let limit = wait.max(READ_LIMIT);
+        let (floor, vouching) =
+            join(host.runtime.within(limit, common_floor.find()), updates.log.ensure_own(limit)).await;
+        let floor = floor.ok_or(ReadError::Unconfirmed)?;
+        vouching?;
+        Ok(floor)
     }
 
     /// A superstep's figures.

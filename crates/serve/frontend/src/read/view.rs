@@ -74,7 +74,7 @@ impl ReplicaView {
         self.summary.stamp.superstep
     }
 
-    pub(super) fn into_summary(self) -> Answer<Arc<Summary>> {
+    pub(crate) fn into_summary(self) -> Answer<Arc<Summary>> {
         Answer { stamp: self.summary.stamp, layout: self.layout, value: self.summary }
     }
 
@@ -133,12 +133,12 @@ impl View {
     }
 
     /// What a request that begins now must be answered from, by whichever replica.
-    pub(super) fn with_floor(&self, wanted: Wanted) -> Wanted {
+    pub(crate) fn with_floor(&self, wanted: Wanted) -> Wanted {
         self.0.with(|known| Wanted { min_superstep: wanted.min_superstep.max(known.floor), ..wanted })
     }
 
     /// Waits for a superstep that is recent enough for both the client and the floor, in the replica that is ahead.
-    pub(super) async fn recent(&self, wanted: Wanted) -> ReplicaView {
+    pub(crate) async fn recent(&self, wanted: Wanted) -> ReplicaView {
         let recent = |known: &mut Known| {
             let ahead = known.shown().max_by_key(|it| it.stamp.superstep);
             ahead.filter(|it| it.stamp.superstep >= known.floor && wanted.is_met_by(it.stamp)).cloned()
@@ -158,6 +158,16 @@ impl View {
             known.shown().max_by_key(|it| it.summarised()).filter(|it| wanted.is_met_by(it.summary.stamp)).cloned()
         };
         self.0.until(recent).await.into_summary()
+    }
+
+    /// Waits until this replica's summary is of at least this superstep, whether or not it may be shown.
+    pub(crate) async fn summarised(&self, replica: usize, least: Superstep) -> ReplicaView {
+        self.0.until(|known| known.replicas[replica].as_ref().filter(|it| it.summarised() >= least).cloned()).await
+    }
+
+    /// Waits until the cluster has a replica with this number, or until it has none.
+    pub(crate) async fn until_counted(&self, replica: usize, is_counted: bool) {
+        self.0.until(|known| (known.serving.replicas().contains(&replica) == is_counted).then_some(())).await;
     }
 
     /// Waits until a later epoch or term of the same replica has completed a superstep.
@@ -233,7 +243,7 @@ impl View {
 
     /// Notes that a worker of this epoch has answered from a superstep, which is therefore complete. Returns whether
     /// the answer may be shown.
-    pub(super) fn note_answer(&self, epoch: &Epoch, stamp: Stamp) -> bool {
+    pub(crate) fn note_answer(&self, epoch: &Epoch, stamp: Stamp) -> bool {
         let mut is_allowed = false;
         self.0.update_if(|known| {
             is_allowed = known.serving.allows(epoch, stamp.superstep);

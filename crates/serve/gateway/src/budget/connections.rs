@@ -13,6 +13,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
+use super::queue::{Place, Queue};
 use super::{Account, Holder, Lease};
 use crate::limits::{ANONYMOUS_CONNECTIONS_MAX, Resource};
 use crate::refusal::Refusal;
@@ -27,10 +28,12 @@ pub struct Connections {
     anonymous: Arc<Mutex<AnonymousConnections>>,
     /// How many each address has that are not anonymous.
     known: Arc<Mutex<HashMap<IpAddr, usize>>>,
+    queue: Arc<Queue>,
 }
 
 /// One connection's entry, until it is dropped.
 pub struct Connection {
+    pub place: Arc<Place>,
     anonymous: Arc<Mutex<AnonymousConnections>>,
     known: Arc<Mutex<HashMap<IpAddr, usize>>>,
     address: IpAddr,
@@ -60,6 +63,7 @@ impl Connections {
         let number = anonymous.arrivals;
         anonymous.change(address, |connections| connections.insert(number, closing.clone()));
         Connection {
+            place: Place::new(&self.queue),
             anonymous: self.anonymous.clone(),
             known: self.known.clone(),
             address,

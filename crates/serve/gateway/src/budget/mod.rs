@@ -8,6 +8,7 @@
 pub mod connections;
 mod handshakes;
 mod limiter;
+pub mod queue;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -23,7 +24,7 @@ use tokio::task::JoinSet;
 use self::handshakes::AddressHandshakes;
 pub use self::handshakes::Handshakes;
 pub use self::limiter::RateLimiter;
-use crate::limits::{ANONYMOUS_REQUEST_COST, Allowance, Resource, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND};
+use crate::limits::{ANONYMOUS_REQUEST_COST, Allowance, RATE_BURST, Resource, SCREENINGS_PER_REQUEST, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND};
 use crate::refusal::Refusal;
 
 /// Whom a request is charged to.
@@ -170,6 +171,23 @@ impl Account {
     /// Waits until this holder's rate allows one more request, and charges for it.
     pub async fn admit_request(&self) {
         self.requests.admit(self.request_cost).await;
+    }
+
+    /// The same for a screening, which costs less unless it [asks a home](Self::charge_read_at_home).
+    pub async fn admit_screening(&self) {
+        let cost = if matches!(self.holder, Holder::Anonymous(_)) { self.request_cost } else { self.screening_cost() };
+        if !self.requests.try_charge(cost, RATE_BURST) {
+            self.requests.admit(cost).await;
+        }
+    }
+
+    /// Makes a screening cost what any other request does.
+    pub fn charge_read_at_home(&self) {
+        self.requests.charge(self.request_cost - self.screening_cost());
+    }
+
+    fn screening_cost(&self) -> Duration {
+        self.request_cost / SCREENINGS_PER_REQUEST
     }
 
     /// Charges as much as so many further requests would cost.

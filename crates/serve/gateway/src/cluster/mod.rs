@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
-use tidewater_frontend::{Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Writer};
+use tidewater_frontend::{Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer};
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
 use tidewater_protocol::epoch::Epoch;
@@ -40,19 +40,23 @@ pub struct Cluster {
     frontend: SetOnce<Frontend>,
     monitor: SetOnce<Monitor>,
     outcomes: SetOnce<Outcomes>,
+    screener: SetOnce<Screener>,
+    screening_bytes: u64,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
     ticks: Ticks,
 }
 
 impl Cluster {
-    pub fn new(host: Host) -> Self {
+    pub fn new(host: Host, screening_bytes: u64) -> Self {
         Self {
             ticks: Ticks::begin(host.runtime.uptime()),
             host,
             frontend: SetOnce::new(),
             monitor: SetOnce::new(),
             outcomes: SetOnce::new(),
+            screener: SetOnce::new(),
+            screening_bytes,
             are_clocks_in_doubt: AtomicBool::new(false),
         }
     }
@@ -61,7 +65,8 @@ impl Cluster {
         let frontend = Frontend::connect(self.host.clone()).await?;
         admission.await;
         let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok()
-            && self.outcomes.set(Outcomes::follow(&frontend.reader)).is_ok();
+            && self.outcomes.set(Outcomes::follow(&frontend.reader)).is_ok()
+            && self.screener.set(Screener::start(&frontend.reader, self.screening_bytes)).is_ok();
         assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(frontend)
     }
@@ -106,6 +111,15 @@ impl Cluster {
         Ok(self.outcomes.wait().await)
     }
 
+    pub async fn screener(&self, wait: Duration) -> Result<&Screener, Refusal> {
+        self.frontend(wait).await?;
+        Ok(self.screener.get().expect("it is set before the frontend"))
+    }
+
+    pub fn screening_figures(&self) -> ScreeningFigures {
+        self.screener.get().map(Screener::figures).unwrap_or_default()
+    }
+
     pub async fn store(&self) -> Result<&SharedStore, Refusal> {
         Ok(self.writer(START_WAIT).await?.store())
     }
@@ -122,7 +136,7 @@ impl Cluster {
         let wanted =
             tidewater_frontend::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
         question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
-            (ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_), _) | (_, Health::Running) => error.into(),
+            (ReadError::UnknownProgram(_) | ReadError::NoScore | ReadError::SwitchedOff(_), _) | (_, Health::Running) => error.into(),
             (_, health) => Refusal::unavailable(format!("{error}; {health}")),
         })
     }
@@ -132,7 +146,13 @@ impl Cluster {
         self.connected()?.latest()
     }
 
-    /// The same, waiting for a cluster that is just starting.
+    /// Whether a read would have to wait for a superstep.
+    pub fn is_yet_to_come(&self, wanted: Wanted) -> bool {
+        let latest = self.latest().map(|latest| latest.stamp).unwrap_or_default();
+        wanted.min_superstep > latest.superstep || wanted.min_cutoff > latest.cutoff
+    }
+
+    /// The newest figures, waiting for a cluster that is just starting.
     pub async fn figures(&self) -> Result<Arc<Summary>, Refusal> {
         let wanted = tidewater_frontend::Wanted { min_superstep: 0, min_cutoff: 0, wait: START_WAIT };
         Ok(self.reader(START_WAIT).await?.summary(wanted).await?.value)

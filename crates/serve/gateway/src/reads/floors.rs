@@ -1,6 +1,7 @@
 //! How recent a read must be. One that brings no `min_superstep` is given the floor that all gateways have in common.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::StatusCode;
@@ -11,7 +12,7 @@ use tidewater_api::Wanted;
 use crate::cluster::Cluster;
 use crate::cluster::anchored::{ensure_logged, named_write};
 use crate::http::Query;
-use crate::limits::WAIT_MAX;
+use crate::limits::{FLOOR_WAIT_MIN, WAIT_MAX};
 use crate::refusal::Refusal;
 
 /// What a read wants, with a floor: its own, or else one that is no older than any gateway's earlier answers.
@@ -33,6 +34,18 @@ impl Asked {
         }
         let floored = cluster.read(wanted, |reader, wanted| reader.with_common_floor(wanted)).await?;
         Ok(Wanted { min_superstep: floored.min_superstep, wait_ms: floored.wait.as_millis() as u64, ..wanted })
+    }
+
+    /// The same for a read that needs no word from a worker of that superstep. It is left some time to reach the floor.
+    pub async fn with_floor_alone(self) -> Result<Wanted, Refusal> {
+        let Self { cluster, wanted, has_floor } = self;
+        if has_floor {
+            return Ok(wanted);
+        }
+        let began = Instant::now();
+        let min_superstep = cluster.read(wanted, |reader, wanted| reader.common_floor(wanted.wait)).await?;
+        let wait = wanted.wait().saturating_sub(began.elapsed()).max(FLOOR_WAIT_MIN);
+        Ok(Wanted { min_superstep, wait_ms: wait.as_millis() as u64, ..wanted })
     }
 }
 

@@ -24,6 +24,9 @@ use crate::writes::LEADER_LIMIT;
 /// The subscriber in a route's path.
 pub struct Id(pub VertexId);
 
+/// A number in a route's path that comes from a switch. The graph has no say in what was dialled.
+pub struct Dialled(pub VertexId);
+
 /// The label of a ring in a route's path. Nobody dials one, so plain digits always stand as they are.
 pub struct Label(pub VertexId);
 
@@ -55,6 +58,23 @@ impl Id {
             }
             reading => as_it_stands(reading).map(Self),
         }
+    }
+}
+
+impl Dialled {
+    pub fn of(reading: Reading) -> Result<Self, Refusal> {
+        reading.by_rule.or_else(|_| as_it_stands(reading)).map(Self)
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Dialled
+where
+    Arc<Numbering>: FromRef<S>,
+{
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        Self::of(read_segment(parts, state).await?)
     }
 }
 

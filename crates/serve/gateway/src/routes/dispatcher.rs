@@ -1,30 +1,32 @@
-//! Where each request goes: a single read straight to its handler, and any other through the router.
+//! Where each request goes: a screening or a single read straight to its handler, and any other through the router.
 //!
 //! Each of the router's layers clones those within it and boxes their future.
 //! The shortcut calls the same middleware and the same handler, in the same order.
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::{Extension, Router};
 use axum::extract::{FromRef, FromRequestParts, Request, State};
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidewater_records::Reading;
 use tower_service::Service;
 use utoipa::openapi::OpenApi;
 
-use super::reads;
+use super::{reads, screen};
 use crate::http::{Query, parameters};
 use crate::reads::floors::{Asked, Floored};
-use crate::reads::numbers::{self, Id};
+use crate::reads::numbers::{self, Dialled, Id};
 use crate::refusal::Refusal;
 use crate::security::browsers::Hosts;
 use crate::security::tokens::Role;
 use crate::security::with_role;
-use crate::server::{Answerer, front};
+use crate::server::{Answerer, SCREENING, SINGLE_READ, front};
 use crate::state::GatewayState;
 
-const SINGLE_READ: &str = "/v1/subscribers/{id}";
+const ESCAPED_PLUS: &str = "%2B";
 
 /// All of a gateway's routes.
 pub struct Dispatcher {
@@ -43,8 +45,7 @@ impl Dispatcher {
     async fn read(&self, request: Request) -> Result<Response, Refusal> {
         let state = &self.state;
         let (mut parts, _) = request.into_parts();
-        let reading = numbers::read(state.numbering(), plain_number(&parts.uri).unwrap_or_default())?;
-        let id = Id::resolve(reading, &mut parts, state).await?;
+        let id = Id::resolve(self.number(&parts.uri)?, &mut parts, state).await?;
         let choice = Query::from_request_parts(&mut parts, state).await?;
         let asked = Asked::from_request_parts(&mut parts, state).await?;
         // The head points into the connection's buffer, and hyper would allocate another while the read waits.
@@ -53,30 +54,55 @@ impl Dispatcher {
         reads::subscriber(State(Arc::from_ref(state)), State(Arc::from_ref(state)), id, choice, floored).await
     }
 
-    async fn read_if_allowed(&self, request: Request) -> Result<Response, Refusal> {
-        parameters::ensure_known(&self.document, SINGLE_READ, &request)?;
-        let read = |request| self.read(request).map(IntoResponse::into_response);
-        with_role(self.state.security(), Role::Reader, SINGLE_READ, request, read).await
+    async fn screen(&self, request: Request) -> Result<Response, Refusal> {
+        let state = &self.state;
+        let (mut parts, _) = request.into_parts();
+        let id = Dialled::of(self.number(&parts.uri)?)?;
+        let account = Extension(parts.extensions.remove().expect("every request is metered"));
+        let choice = Query::from_request_parts(&mut parts, state).await?;
+        let asked = Asked::from_request_parts(&mut parts, state).await?;
+        drop(parts);
+        screen::screen(State(Arc::from_ref(state)), account, id, choice, asked).await
+    }
+
+    fn number(&self, uri: &Uri) -> Result<Reading, Refusal> {
+        let (_, number) = shortcut(uri).unwrap_or_default();
+        match number.strip_prefix(ESCAPED_PLUS) {
+            Some(digits) => numbers::read(self.state.numbering(), &format!("+{digits}")),
+            None => numbers::read(self.state.numbering(), number),
+        }
+    }
+
+    /// Passes a request through the middleware of a reader's route.
+    async fn as_reader<Answering: Future<Output = Result<Response, Refusal>>>(
+        &self,
+        route: &str,
+        request: Request,
+        handle: impl FnOnce(Request) -> Answering,
+    ) -> Response {
+        let if_allowed = |request| async move {
+            parameters::ensure_known(&self.document, route, &request)?;
+            let handle = |request| handle(request).map(IntoResponse::into_response);
+            with_role(self.state.security(), Role::Reader, route, request, handle).await
+        };
+        front::around(&self.state, self.hosts, route, request, |it| if_allowed(it).map(IntoResponse::into_response)).await
     }
 }
 
 impl Answerer for Dispatcher {
-    async fn answer(&self, request: Request) -> Response {
-        if request.method() != Method::GET || plain_number(request.uri()).is_none() {
-            return self.router.clone().call(request).await.into_response();
+    fn answer(&self, request: Request) -> BoxFuture<'_, Response> {
+        match shortcut(request.uri()).filter(|_| request.method() == Method::GET) {
+            Some((SCREENING, _)) => self.as_reader(SCREENING, request, |request| self.screen(request)).boxed(),
+            Some(_) => self.as_reader(SINGLE_READ, request, |request| self.read(request)).boxed(),
+            None => self.router.clone().call(request).map(IntoResponse::into_response).boxed(),
         }
-        let read = |request| self.read_if_allowed(request).map(IntoResponse::into_response);
-        front::around(&self.state, self.hosts, SINGLE_READ, request, read).await
     }
 }
 
-/// The number in a single read's path, unless the router would have to decode it.
-fn plain_number(uri: &Uri) -> Option<&str> {
-    let number = uri.path().strip_prefix("/v1/subscribers/").filter(|number| !number.is_empty())?;
-    number
-        .strip_prefix("id:")
-        .unwrap_or(number)
-        .bytes()
-        .all(|byte| byte.is_ascii_digit() || byte == b'+')
-        .then_some(number)
+/// The route of a screening or a single read, and the number in its path, unless the router would have to decode that.
+fn shortcut(uri: &Uri) -> Option<(&'static str, &str)> {
+    let of_route = |route: &'static str| Some((route, uri.path().strip_prefix(route.strip_suffix("{id}")?)?));
+    let (route, number) = of_route(SCREENING).or_else(|| of_route(SINGLE_READ))?;
+    let digits = number.strip_prefix("id:").or_else(|| number.strip_prefix(ESCAPED_PLUS)).unwrap_or(number);
+    (!number.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'+')).then_some((route, number))
 }

@@ -21,6 +21,7 @@ mod past;
 mod query;
 mod reads;
 mod rules;
+mod screen;
 mod shadows;
 mod sources;
 mod status;
@@ -83,6 +84,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(rules::check))
         .route_layer(from_fn(background::route));
     let readers = OpenApiRouter::new()
+        .routes(routes!(screen::screen))
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
         .routes(routes!(numbers::number))

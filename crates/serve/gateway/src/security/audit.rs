@@ -105,7 +105,7 @@ impl Policy {
             "/metrics" | "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => Self::Exempt,
             "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
             "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources" | "/v1/sources/reserve" => Self::Counted,
-            "/v1/admin/shadow" | "/v1/region" => Self::Counted,
+            "/v1/screen/{id}" | "/v1/admin/shadow" | "/v1/region" => Self::Counted,
             "/v1/admin/objects" | "/v1/admin/indexes" => Self::CountedAfterFirst,
             _ if needed == Role::Admin => Self::Each,
             _ if needed == Role::Writer => Self::Counted,

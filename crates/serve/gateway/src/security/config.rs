@@ -16,6 +16,8 @@ pub struct GatewayConfig {
     pub tokens_file: Option<PathBuf>,
     /// The requests that one token may make in a second, if not the default.
     pub token_request_rate: Option<NonZero<u32>>,
+    /// The memory in which it keeps scores for screenings, if not the default.
+    pub screening_bytes: Option<u64>,
     /// Where reads, flags and acts of administration are recorded.
     pub audit_file: PathBuf,
     /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.

@@ -42,7 +42,7 @@ pub async fn around<Answering: Future<Output = Response>>(
         identity::name_cluster(&mut response, cluster);
         response
     };
-    let response = meter(cluster, security, request, answer).await;
+    let response = meter(cluster, security, route, request, answer).await;
     state.metrics().note_request(route.to_owned(), response.status().as_u16(), began.elapsed());
     response
 }

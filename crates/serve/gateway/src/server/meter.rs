@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tidewater_api::Wanted;
 use tokio::task::JoinSet;
 
+use super::{SCREENING, SINGLE_READ};
 use crate::budget::connections::{Connection, Peer};
 use crate::budget::{Account, Unread};
 use crate::cluster::Cluster;
@@ -23,6 +24,7 @@ use crate::security::Security;
 pub async fn meter(
     cluster: &Cluster,
     security: &Security,
+    route: &str,
     mut request: Request,
     answer: impl AsyncFnOnce(Request) -> Response,
 ) -> Response {
@@ -33,13 +35,20 @@ pub async fn meter(
     if let Err(refusal) = connection.assign(&account) {
         return ([(CONNECTION, "close")], refusal).into_response();
     }
+    if let Err(refusal) = connection.place.admit(matches!(route, SCREENING | SINGLE_READ | "/v1/rings")).await {
+        return refusal.into_response();
+    }
     // A balancer's probes may share an address with every stranger, and cost less than a refusal would.
     if matches!(request.uri().path(), "/healthz" | "/readyz") {
         return answer(request).await;
     }
-    account.admit_request().await;
+    match route {
+        SCREENING => account.admit_screening().await,
+        _ => account.admit_request().await,
+    }
     request.extensions_mut().insert(account.clone());
-    let waiting = will_wait(cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
+    // Many screenings bring a floor that this gateway is about to hear of. Their handler counts those that wait longer.
+    let waiting = (route != SCREENING && will_wait(cluster, &request)).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
         Ok(_lease) => hold_until_read(answer(request).await, &account, connection).await.into_response(),
         Err(refusal) => refusal.into_response(),
@@ -56,8 +65,7 @@ fn will_wait(cluster: &Cluster, request: &Request) -> bool {
         return false;
     }
     let Ok(Query(wanted)) = Query::<Wanted>::try_from_uri(request.uri()) else { return false };
-    let latest = cluster.latest().map(|latest| latest.stamp).unwrap_or_default();
-    wanted.min_superstep > latest.superstep || wanted.min_cutoff > latest.cutoff
+    cluster.is_yet_to_come(wanted)
 }
 
 /// Counts a large answer against the account until its last byte has been sent. Streams count their own parts.

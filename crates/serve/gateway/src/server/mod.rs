@@ -13,6 +13,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -27,10 +28,14 @@ use crate::budget::connections::{Connection, Connections, Peer};
 use crate::limits::{HEAD_BYTES_MAX, HEAD_LIMIT, SEND_STALL_LIMIT};
 use crate::security::Security;
 
+/// The routes that are asked for every call.
+pub const SCREENING: &str = "/v1/screen/{id}";
+pub const SINGLE_READ: &str = "/v1/subscribers/{id}";
+
 /// What answers the requests of all connections.
 pub trait Answerer: Send + Sync + 'static {
     /// The request has its [`Peer`] and its [`Connection`] among its extensions.
-    fn answer(&self, request: Request) -> impl Future<Output = Response> + Send;
+    fn answer(&self, request: Request) -> BoxFuture<'_, Response>;
 }
 
 pub async fn serve(
@@ -54,8 +59,9 @@ pub async fn serve(
         let (connection, tls, router) = (Arc::new(connections.admit(peer)), tls.clone(), router.clone());
         let security = security.clone();
         tokio::spawn(async move {
+            let serving = serve_connection(stream, Peer(peer), connection.clone(), tls, &security, router);
             tokio::select! {
-                () = serve_connection(stream, Peer(peer), connection.clone(), tls, &security, router) => {}
+                () = connection.place.timed(serving) => {}
                 () = connection.closed() => {}
             }
         });

@@ -5,6 +5,7 @@ mod crossings;
 mod digests;
 mod pins;
 mod scans;
+mod scores;
 mod summary;
 
 pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
@@ -16,4 +17,5 @@ pub use self::pins::{
     Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
 };
 pub use self::scans::{ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
+pub use self::scores::{BucketScores, BucketSet, PackedScore, Score, ScoreChanges, ScoreColumn, Tally};
 pub use self::summary::{StreamTime, Summary, Traffic, Waiting, WorkerReport};

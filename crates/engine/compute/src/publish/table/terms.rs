@@ -8,7 +8,7 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::homes::{BUCKETS, Bucket, Holders, RANKING_BUCKET};
-use tidewater_protocol::results::Layout;
+use tidewater_protocol::results::{Layout, PackedScore};
 
 use super::{Ranking, Table, checked_summary, is_sealed};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
@@ -71,6 +71,7 @@ impl Table {
                 rows.to(receiver).extend(id.to_le_bytes().iter().chain(record));
             }
             if !after.holders(bucket).contains(rank) {
+                self.scores.recount(id, self.score_in(record), PackedScore::default());
                 self.record_mut(slot).fill(0);
                 self.index.remove(id, slot);
             }
@@ -102,6 +103,7 @@ impl Table {
                 }
                 let (slot, _) = self.index.insert(id);
                 self.record_mut(slot).copy_from_slice(record);
+                self.scores.recount(id, PackedScore::default(), self.score_in(record));
             }
         }
         let digest = self.digest.clone();
