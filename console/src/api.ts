@@ -5,6 +5,7 @@ import { isLosslessNumber, parse, stringify } from "lossless-json";
 import { exactly } from "./numbers";
 import type { AlertEvent, Evidence, HistoryEntry, Id, Interest, Rows, Stamp } from "./shapes";
 import { Signal } from "./signal";
+import { takeTurn } from "./turns";
 
 const ID_FIELDS = new Set(["id", "community", "label", "src", "dst", "next"]);
 /** The only lists of bare numbers are lists of ids. */
@@ -15,6 +16,8 @@ const ANSWER_LIMIT_MS = 15_000;
 const INQUIRY_LIMIT_MS = 45_000;
 /** A feed says something every few seconds, so one that is silent for this long has lost its gateway. */
 const SILENCE_LIMIT_MS = 15_000;
+/** How long a tab keeps its feed while another waits for a turn. */
+const TURN_MS = 1000;
 
 /** Whether the gateway wants a token, and if so whether it has turned one down. */
 export const access = new Signal<"granted" | "wanted" | "refused">("granted");
@@ -190,7 +193,9 @@ export async function sendMark(updateId: UpdateId, op: string, id: Id, reason: s
 export async function* alerts(interest: Interest, after: string | null, stop: AbortSignal) {
   const silence = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
+  let [heardAt, pauses] = [0, 0];
   const heard = () => {
+    heardAt = performance.now();
     clearTimeout(timer);
     timer = setTimeout(() => silence.abort(), SILENCE_LIMIT_MS);
   };
@@ -201,20 +206,29 @@ export async function* alerts(interest: Interest, after: string | null, stop: Ab
       next.enqueue(text);
     },
   });
+  const turn = await takeTurn(stop);
   try {
+    const turnEndsAt = performance.now() + TURN_MS;
     heard();
     const signal = AbortSignal.any([stop, silence.signal]);
     const { body } = await send("alerts", { ...interest, ...(after !== null && { after }) }, undefined, signal);
     const text = body!.pipeThrough(new TextDecoderStream()).pipeThrough(timing);
     const events = text.pipeThrough(new EventSourceParserStream()).getReader();
+    // A turn ends after an event, or while the feed is quiet, and so never cuts a long event short.
+    pauses = window.setInterval(async () => {
+      if ((await turn.isWanted()) && performance.now() > heardAt + TURN_MS / 2) events.cancel().catch(() => {});
+    }, TURN_MS);
     for (let next = await events.read(); !next.done; next = await events.read()) {
       const event = { ...decode<AlertEvent>(next.value.data), place: next.value.id! };
       // Whoever follows an alert must not be shown the score from before it.
       if (event.place.startsWith(`${cluster}:`)) latestSeen = Math.max(latestSeen, event.superstep);
       yield event;
+      if (performance.now() > turnEndsAt && (await turn.isWanted())) return;
     }
   } finally {
     clearTimeout(timer);
     silence.abort();
+    clearInterval(pauses);
+    turn.end();
   }
 }

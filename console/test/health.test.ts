@@ -40,6 +40,19 @@ describe("clusters that are harmed", { concurrency: true }, () => {
     await page.close();
   });
 
+  test("ten tabs of one browser all follow the alerts without HTTP/2", async (context) => {
+    const [cluster, profile] = [await Cluster.start(["--workers", "1"]), await browser.newContext()];
+    context.after(() => profile.close().then(() => cluster.stop()));
+    await cluster.apply(["insert,1,2,1"]);
+    const tabs: Page[] = [];
+    while (tabs.length < 10) {
+      tabs.push(await open(profile, cluster.url, "", cluster.tokens.reader));
+      await shows(card(tabs.at(-1)!, "Alerts"), "Watching");
+    }
+    await cluster.apply(["flag,7788,,"]);
+    for (const tab of tabs) await shows(card(tab, "Alerts"), "7788");
+  });
+
   test("an alert that a frozen gateway tells late has the time of its crossing, and the charts have a gap", async (context) => {
     const cluster = await Cluster.start(["--workers", "1"]);
     context.after(() => cluster.stop());

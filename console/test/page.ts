@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import type { Core } from "cytoscape";
-import type { Browser, Locator, Page } from "playwright-core";
+import type { Browser, BrowserContext, Locator, Page } from "playwright-core";
 import { VIEWPORT } from "./browser";
 import { PATIENCE_MS, until } from "./cluster";
 
@@ -18,7 +18,12 @@ export async function signIn(page: Page, token: string) {
   await press(page, "Sign in");
 }
 
-export async function open(browser: Browser, url: string, fragment: string, token: string): Promise<Page> {
+export async function open(
+  browser: Browser | BrowserContext,
+  url: string,
+  fragment: string,
+  token: string,
+): Promise<Page> {
   const page = await browser.newPage({ viewport: VIEWPORT });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => mishaps.push(error.message));

@@ -8,6 +8,7 @@ import threading
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
+from urllib.parse import quote
 
 import msgspec
 import urllib3
@@ -25,6 +26,7 @@ from .answers import (
     Reasons,
     Rings,
     Rows,
+    Screening,
     Source,
     Stamp,
     Status,

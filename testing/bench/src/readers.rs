@@ -158,7 +158,7 @@ impl Readers {
             loop {
                 tokio::select! {
                     biased;
-                    _ = sweeps.tick() => _ = balancer.sweep(),
+                    _ = sweeps.tick() => drop(balancer.sweep()),
                     due = reads.recv() => match due {
                         Some(due) => balancer.add(due),
                         None => break,

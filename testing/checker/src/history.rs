@@ -142,6 +142,7 @@ pub enum Question {
     Tables,
     /// The subscribers alone, with no pin.
     Subscribers,
+    Screening(VertexId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +158,10 @@ pub enum Answer {
     },
     Tables(Tables),
     Subscribers(Vec<Held>),
+    Screening {
+        id: VertexId,
+        score: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

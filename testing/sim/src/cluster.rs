@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig};
-use tidewater_frontend::{Frontend, Outcomes, Reader};
+use tidewater_frontend::{Frontend, Outcomes, Reader, Screener};
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
 use tidewater_programs::{Parameters, TriangleLimit};
@@ -62,6 +62,8 @@ pub(crate) struct Node {
     pub frontend: Option<Frontend>,
     /// Likewise, in a cluster that has spans.
     pub outcomes: Option<Arc<Outcomes>>,
+    /// Likewise, in one whose calls are screened.
+    pub screener: Option<Screener>,
 }
 
 pub(crate) struct Cluster {
@@ -113,6 +115,7 @@ impl Cluster {
             process: None,
             frontend: None,
             outcomes: None,
+            screener: None,
         });
         nodes.len() - 1
     }
@@ -195,7 +198,7 @@ impl Cluster {
     pub(crate) fn crash(&self, number: usize) {
         let node = self.node(number);
         self.world.observer.count(HINDERED_COORDINATORS, node.role == Role::Coordinator);
-        self.nodes.lock()[number] = Node { process: None, frontend: None, outcomes: None, ..node.clone() };
+        self.nodes.lock()[number] = Node { process: None, frontend: None, outcomes: None, screener: None, ..node.clone() };
         node.process.inspect(|process| process.kill());
     }
 
@@ -286,8 +289,10 @@ impl Cluster {
                 Ok(frontend) => {
                     let has_spans = cluster.setup.lock().has_spans;
                     let outcomes = has_spans.then(|| Arc::new(Outcomes::follow(&frontend.reader)));
+                    let screening_bytes = cluster.setup.lock().screening_bytes;
+                    let screener = screening_bytes.map(|bytes| Screener::start(&frontend.reader, bytes));
                     let node = &mut cluster.nodes.lock()[number];
-                    (node.frontend, node.outcomes) = (Some(frontend), outcomes);
+                    (node.frontend, node.outcomes, node.screener) = (Some(frontend), outcomes, screener);
                 }
                 Err(error) => tracing::error!("a gateway has stopped: {error}"),
             }

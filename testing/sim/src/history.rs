@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_frontend::{Answer, Wanted};
 use tidewater_model::{Edge, Position, Rank, Superstep, VertexId};
 use tidewater_programs::{ProgramSpec, Row};
-use tidewater_protocol::results::{Crossings, Summary, VertexResult};
+use tidewater_protocol::results::{Crossings, Score, Summary, VertexResult};
 use tidewater_protocol::sources::Outcome;
 
 #[derive(Default)]
@@ -79,6 +79,8 @@ pub(crate) struct Read {
 pub(crate) enum Seen {
     Summary(Arc<Summary>),
     Vertex(VertexId, Option<VertexResult>),
+    /// By the first program that gives scores.
+    Screening(VertexId, Score),
     /// The head of the fraud program's ranking, and how many rows were asked for.
     Ranking(usize, Vec<Row>),
     Export(Export),

@@ -27,6 +27,7 @@ mod operator;
 mod poll;
 mod scenario;
 mod seat_faults;
+mod screenings;
 mod setup;
 mod shuffler;
 mod spans;

@@ -37,6 +37,8 @@ pub(crate) struct Setup {
     pub has_fields: bool,
     /// Whether files take spans, and gateways say what has become of each write.
     pub has_spans: bool,
+    /// The memory in which gateways keep the scores, if they do.
+    pub screening_bytes: Option<u64>,
     /// Whether lost workers are repaired in place. Without it, every loss tests a whole recovery.
     pub repairs: bool,
 }
@@ -70,6 +72,7 @@ impl Setup {
             shape,
             has_fields: false,
             has_spans: false,
+            screening_bytes: None,
             repairs: false,
         }
     }

@@ -107,6 +107,20 @@ fn storms_on_several_replicas_break_no_promise_and_are_recovered_from() {
 }
 
 #[test]
+fn every_screening_equals_the_reference_at_its_own_superstep() {
+    let reached = [
+        "screenings at homes",
+        "screenings from memory above 0",
+        "screenings from memory in a later term",
+        "screenings from memory after a repair",
+        "screenings from memory of a further replica",
+        "screenings from memory of a promoted shadow",
+        "screenings from memory that is too small",
+    ];
+    passes(Scenario::Screenings, 120, &reached);
+}
+
+#[test]
 fn no_client_notices_faults_in_one_replica() {
     passes(Scenario::LostReplica, 100, &["reads from a further replica", "feeds that changed replica with no gap"]);
 }

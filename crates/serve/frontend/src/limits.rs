@@ -112,6 +112,8 @@ pub(crate) mod screen {
     pub(crate) const CHANGES_LIMIT: Duration = Duration::from_secs(5);
     /// The least time between two attempts at one worker.
     pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+    /// How long a table that has given buckets up waits before it takes any on again.
+    pub(crate) const GROWTH_PAUSE: Duration = Duration::from_secs(30);
     /// So many changes take about a millisecond.
     pub(crate) const CHANGES_PER_TURN: usize = 2048;
     /// A worker reads its whole index for each page, and a gateway takes one in within milliseconds.

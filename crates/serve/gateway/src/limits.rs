@@ -177,6 +177,10 @@ pub const HEAD_LIMIT: Duration = Duration::from_secs(30);
 pub const GREETING_BYTES_MAX: usize = 32 << 10;
 /// A connection's buffer, and so the head of a request.
 pub const HEAD_BYTES_MAX: usize = 128 << 10;
+/// The same in HTTP/2, where a connection may have many heads at once,
+pub const HTTP2_HEAD_BYTES_MAX: u32 = 32 << 10;
+/// one for each of so many streams.
+pub const HTTP2_STREAMS_MAX: u32 = 256;
 /// How long a client may take none of its answer.
 pub const SEND_STALL_LIMIT: Duration = Duration::from_secs(30);
 /// An answer up to this size is bounded well enough by the number of connections.

@@ -171,6 +171,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/region"
         | "GET /v1/timeline"
         | "GET /v1/models/{digest}"
+        | "GET /v1/screen/{id}"
         | "GET /v1/subscribers/{id}"
         | "GET /v1/subscribers/{id}/evidence"
         | "GET /v1/subscribers/{id}/mark"

@@ -92,6 +92,7 @@ async fn a_model_of_version_3_says_that_a_hub_is_not_scored_and_never_that_it_ha
         let answer = get(&cluster, &format!("/v1/subscribers/{path}")).await.json();
         assert_eq!(answer.pointer(pointer), Some(&json!(false)), "{path}: {answer}");
     }
+    assert_eq!(get(&cluster, &format!("/v1/screen/{MEMBER}")).await.json()["scored"], false);
     let explained = run(&cluster, &["explain", &MEMBER.to_string()]).unwrap();
     assert!(explained.contains("is not scored in") && explained.contains("it has 1025 contacts"), "{explained}");
     let got = run(&cluster, &["get", &MEMBER.to_string()]).unwrap();

@@ -54,6 +54,7 @@ mod reports;
 mod restore;
 mod rules;
 mod scored_fields;
+mod screening;
 mod security;
 mod served;
 mod shadows;

@@ -71,6 +71,10 @@ impl<'a> Truth<'a> {
             (Question::Subscriber(id) | Question::Receipt(_, id) | Question::Lookup(id), Answer::Subscriber(seen)) => {
                 vec![(Check::Results, compare("subscribers", self.find(id).as_slice(), seen.as_slice()))]
             }
+            (Question::Screening(asked), &Answer::Screening { id, score }) => {
+                let due = (asked, self.find(asked).map_or(0, |of| of.score));
+                vec![(Check::Results, compare("screenings", &[due], &[(id, score)]))]
+            }
             (Question::Suspects { limit }, Answer::Suspects(seen)) => {
                 // Which of several with the same score are named is left open, and so is whether any with 0 are.
                 let unflagged = self.scores.iter().zip(self.graph.flagged()).filter(|(_, flagged)| !**flagged);

@@ -73,6 +73,11 @@ impl Gateway {
             #[serde(alias = "suspects")]
             subscribers: Vec<Scores>,
         }
+        #[derive(Deserialize)]
+        struct Screening {
+            id: u64,
+            score: u64,
+        }
         let query = query(at_least);
         let get = |path: String| self.request("GET", &path, "", READ_PATIENCE);
         match question {
@@ -83,6 +88,11 @@ impl Gateway {
                 }
                 let reply = reply.accepted()?;
                 Ok((reply.tag_twice()?, Answer::Subscriber(Some(reply.json()?))))
+            }
+            Question::Screening(id) => {
+                let reply = get(format!("/v1/screen/{id}?{query}"))?.accepted()?;
+                let Screening { id, score } = reply.json()?;
+                Ok((reply.tag_twice()?, Answer::Screening { id, score }))
             }
             Question::Rings { limit } => {
                 let reply = get(format!("/v1/rings?limit={limit}&{query}"))?.accepted()?;

@@ -108,6 +108,7 @@ impl Recorder {
             readers::investigate,
             readers::follow,
             readers::export,
+            readers::screen,
         ];
         let readers = (0..state.gateways().len())
             .map(|gateway| spawn(&state, move |state, rng| readers::stay(state, gateway, rng)))

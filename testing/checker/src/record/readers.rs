@@ -57,6 +57,17 @@ pub fn investigate(state: &RecorderState, mut rng: Rng) {
     });
 }
 
+/// Screens calls as a switch does: on any gateway, with no floor, or with one that only its gateway must keep.
+pub fn screen(state: &RecorderState, mut rng: Rng) {
+    repeat(state, || {
+        // A receipt's score comes and goes with its flag, and so shows a table that is off by a single batch.
+        let BatchName { writer, index } = state.latest_acknowledged().0;
+        let receipt = state.load().receipt(BatchName { writer, index: (index + 1).saturating_sub(rng.usize(..3)) });
+        let id = if rng.bool() { receipt } else { state.load().anyone(&mut rng) };
+        state.read(rng.usize(..state.gateways().len()), Question::Screening(id), rng.bool().then(Tag::default));
+    });
+}
+
 /// Follows the feed of alerts, resuming it on one gateway after another.
 pub fn follow(state: &RecorderState, mut rng: Rng) {
     let mut after = None;

@@ -125,7 +125,7 @@ pub(super) fn whole(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
             let ids: Vec<VertexId> = export.results.iter().map(|result| result.id).collect();
             require!("whole", ids == vertices, "results: {}", difference(&ids, vertices));
         }
-        Seen::Summary(_) | Seen::Ranking(..) => {}
+        Seen::Summary(_) | Seen::Screening(..) | Seen::Ranking(..) => {}
     }
     Ok(())
 }
@@ -162,6 +162,16 @@ pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
         Seen::Vertex(_, result) => result.as_slice(),
         Seen::Export(export) => &export.results,
         Seen::Summary(_) => &[],
+        Seen::Screening(id, score) => {
+            let mut programs = answer.layout.epoch.settings.programs.iter().zip(&answer.layout.schemas);
+            let scoring = programs.find_map(|(program, schema)| Some((program, schema, schema.column("score")?)));
+            let (program, schema, column) = scoring.expect("some program has given a score");
+            let number = truth.graph.vertices().binary_search(id);
+            let row = number.map(|number| truth.results_of(program).rows[number]).unwrap_or_default();
+            let due = (row[column], schema.is_scored(&row));
+            require!("exact", (score.value, score.is_scored) == due, "{id} was screened as {score:?}, not {due:?}");
+            &[]
+        }
         Seen::Ranking(limit, rows) => {
             let ranking = &truth.results("fraud").ranking;
             let head = &ranking[..ranking.len().min(*limit)];

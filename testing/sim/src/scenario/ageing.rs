@@ -203,6 +203,7 @@ fn setup() -> Setup {
         repairs: false,
         has_fields: false,
         has_spans: false,
+        screening_bytes: None,
         coordinators: 2,
         are_coordinators_told: true,
         accepts_lost_disks: true,

@@ -336,4 +336,6 @@ pub enum Scenario {
     SuspendedMachine,
     /// A storm in which files take spans, and every writer is told what has become of its record
     StormSpans,
+    /// Storms, repairs, resizes and promotions, while switches screen calls from the gateways' memory
+    Screenings,
 }

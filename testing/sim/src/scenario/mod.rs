@@ -14,6 +14,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use tidewater_host::race;
 use tidewater_model::hash::mix_all;
 use tidewater_worker::CoreKind;
 
@@ -23,7 +25,7 @@ use crate::cluster::Cluster;
 use crate::history::Seen;
 use crate::load::Load;
 use crate::world::{Seats, World};
-use crate::{Campaign, Report};
+use crate::{Campaign, Report, screenings};
 
 /// No script takes this long unless what it waits for never comes.
 const DEADLINE: Duration = Duration::from_secs(3600);
@@ -69,9 +71,17 @@ impl Scenario {
     }
 
     async fn play(self, world: &Arc<World>) -> Verdict {
-        let cluster = Cluster::start(world, self.draw_setup(&mut world.rng()));
+        let (mut rng, is_screened) = (world.rng(), self == Self::Screenings);
+        let scenario = if is_screened { screenings::draw_scenario(&mut rng) } else { self };
+        let setup = scenario.draw_setup(&mut rng);
+        let cluster = Cluster::start(world, if is_screened { screenings::setup(setup, &mut rng) } else { setup });
         let load = &Load::new(&cluster);
-        let outcome = self.script(load).await;
+        let outcome = if is_screened {
+            let switches = screenings::keep_screening(&cluster).map(|never| match never {});
+            race(scenario.script(load), switches).await.and(screenings::caught_up(&cluster).await)
+        } else {
+            scenario.script(load).await
+        };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
         judge(&cluster).and(consistent(&cluster)).and(outcome)

@@ -17,6 +17,7 @@ impl Scenario {
             Self::CalmFields | Self::CalmScoredFields => calm::run(load, Vec::new()).boxed_local(),
             Self::StormFields | Self::StormScoredFields => storm::with_imports(load).boxed_local(),
             Self::WaitingFields => leaps::wrong_dates(load).boxed_local(),
+            Self::Screenings => unreachable!("it plays the script of another scenario"),
             Self::StormSpans => storm::with_spans(load).boxed_local(),
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).boxed_local(),
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion | Self::StormConverging => {

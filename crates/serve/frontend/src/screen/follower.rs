@@ -24,7 +24,7 @@ use tidewater_protocol::rpc::{Request, ask};
 use super::Tables;
 use super::table::ScoreTable;
 use crate::limits::screen::{
-    CHANGES_LIMIT, CHANGES_PER_TURN, HEDGE_DELAY, PAGE_HEDGE_DELAY, PAGE_LIMIT, PAGE_SCORES, PAGES_AT_ONCE,
+    CHANGES_LIMIT, CHANGES_PER_TURN, GROWTH_PAUSE, HEDGE_DELAY, PAGE_HEDGE_DELAY, PAGE_LIMIT, PAGE_SCORES, PAGES_AT_ONCE,
     RETRY_PAUSE, TABLE_PATIENCE,
 };
 use crate::read::{Reader, View};
@@ -41,6 +41,8 @@ pub(super) struct Follower {
     least: Superstep,
     /// How often it has fetched parts whole since it last showed a superstep. That is dear, so it backs off.
     reloads: u32,
+    /// When the table last changed how many buckets it holds.
+    resized_at: Duration,
 }
 
 /// The buckets that have the same home and backup.
@@ -51,7 +53,7 @@ struct Part {
 
 impl Follower {
     pub(super) fn new(reader: &Reader, tables: &Arc<Tables>, replica: usize, scores_max: u64) -> Self {
-        Self { reader: reader.clone(), tables: Arc::clone(tables), replica, scores_max, applied: None, least: 0, reloads: 0 }
+        Self { reader: reader.clone(), tables: Arc::clone(tables), replica, scores_max, applied: None, least: 0, reloads: 0, resized_at: Duration::ZERO }
     }
 
     /// It never ends.
@@ -60,8 +62,8 @@ impl Follower {
         loop {
             selector.view().until_counted(replica, true).await;
             let layout = Arc::clone(selector.view().summarised(replica, 0).await.layout());
-            let ending = race(selector.view().epoch_after(&layout.epoch), selector.view().until_counted(replica, false));
-            race(ending, Box::pin(self.follow_term(&layout))).await;
+            let (later_term, dropping) = (selector.view().epoch_after(&layout.epoch), selector.view().until_counted(replica, false));
+            race(race(later_term.boxed(), dropping.boxed()), self.follow_term(&layout).boxed()).await;
             if !selector.view().replicas().contains(&replica) {
                 self.drop_table();
             }
@@ -98,7 +100,9 @@ impl Follower {
         let count = answers.iter().map(|answer| answer.tally.count).fold(0, u64::saturating_add);
         let held = self.with_table(|table| table.held());
         let fitting = buckets_that_fit(held, count, self.room(epoch));
-        if fitting != held {
+        let now = self.host().runtime.now();
+        if fitting < held || (fitting > held && now >= self.resized_at + GROWTH_PAUSE) {
+            self.resized_at = now;
             self.with_table(|table| table.hold(fitting));
             return false;
         }
@@ -142,13 +146,16 @@ impl Follower {
     }
 
     async fn apply(&self, answers: &[ScoreChanges]) {
-        let mut changes = answers.iter().flat_map(|answer| &answer.changes).peekable();
-        loop {
-            self.with_table(|table| changes.by_ref().take(CHANGES_PER_TURN).for_each(|&(id, score)| table.set(id, score)));
-            if changes.peek().is_none() {
-                return;
+        let mut applied = 0;
+        for answer in answers {
+            for changes in answer.changes.chunks(CHANGES_PER_TURN) {
+                if applied >= CHANGES_PER_TURN {
+                    applied = 0;
+                    give_way().await;
+                }
+                self.with_table(|table| changes.iter().for_each(|&(id, score)| table.set(id, score)));
+                applied += changes.len();
             }
-            give_way().await;
         }
     }
 
@@ -197,8 +204,11 @@ impl Follower {
     /// replica that is ahead.
     async fn until_complete(&self, proof: Proof) {
         let covers = |complete: Proof| complete.has_layout_of(proof) && complete >= proof;
-        let logged = self.reader.control().until(|state| covers(state.completed()?.proof()).then_some(()));
-        let logged = logged.then(async |outcome| if outcome.is_err() { pending().await });
+        let logged = async {
+            if self.reader.control().until(|state| covers(state.completed()?.proof()).then_some(())).await.is_err() {
+                pending().await
+            }
+        };
         let heard = async {
             if !self.view().summarised(self.replica, proof.superstep).await.proof().has_layout_of(proof) {
                 pending().await
@@ -260,11 +270,13 @@ async fn ask_holders<T>(
     limit: Duration,
     lateness: impl Future<Output = ()>,
 ) -> T {
-    let keep_asking = async |rank: Rank| loop {
-        let again_at = host.runtime.now() + RETRY_PAUSE;
-        match ask(host, &epoch.member(rank).address, request, limit).await.flatten() {
-            Some(answer) => return answer,
-            None => host.runtime.sleep(again_at.saturating_sub(host.runtime.now())).await,
+    let keep_asking = |rank: Rank| async move {
+        loop {
+            let again_at = host.runtime.now() + RETRY_PAUSE;
+            match ask(host, &epoch.member(rank).address, request, limit).await.flatten() {
+                Some(answer) => return answer,
+                None => host.runtime.sleep(again_at.saturating_sub(host.runtime.now())).await,
+            }
         }
     };
     let backup = async {

@@ -58,17 +58,8 @@ impl Screener {
         Self { reader: reader.clone(), tables, _task: Arc::new(task) }
     }
 
-    /// A number's score by the named program, or else by the first that gives scores.
-    pub async fn screen(&self, id: VertexId, program: Option<&str>, wanted: Wanted) -> Result<Answer<Score>, ReadError> {
-        let began = self.reader.0.host.runtime.now();
-        if let Some(answer) = self.screen_from_memory(id, program, wanted).await {
-            return Ok(answer);
-        }
-        let waited = self.reader.0.host.runtime.now() - began;
-        self.screen_at_home(id, program, Wanted { wait: wanted.wait.saturating_sub(waited), ..wanted }).await
-    }
-
-    /// The first half of [`Screener::screen`]. It waits only briefly, and only for a table that is keeping up.
+    /// A number's score by the named program, or else by the first that gives scores. It waits only briefly, and only for
+    /// a table that is keeping up. After `None`, [ask the home](Self::screen_at_home).
     pub async fn screen_from_memory(&self, id: VertexId, program: Option<&str>, wanted: Wanted) -> Option<Answer<Score>> {
         let (runtime, view) = (&self.reader.0.host.runtime, self.reader.0.selector.view());
         let least = view.with_floor(wanted);
@@ -83,7 +74,7 @@ impl Screener {
         Box::pin(runtime.within(TABLE_PATIENCE, race(found, given_up))).await?
     }
 
-    /// The second half.
+    /// The same from the number's home, at the cost of any other single read.
     pub async fn screen_at_home(
         &self,
         id: VertexId,

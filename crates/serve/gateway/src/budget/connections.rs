@@ -23,7 +23,7 @@ use crate::refusal::Refusal;
 pub struct Peer(pub IpAddr);
 
 /// A gateway's connections.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Connections {
     anonymous: Arc<Mutex<AnonymousConnections>>,
     /// How many each address has that are not anonymous.
@@ -34,8 +34,9 @@ pub struct Connections {
 /// One connection's entry, until it is dropped.
 pub struct Connection {
     pub place: Arc<Place>,
-    anonymous: Arc<Mutex<AnonymousConnections>>,
-    known: Arc<Mutex<HashMap<IpAddr, usize>>>,
+    all: Connections,
+    /// If this is a stream of HTTP/2, the connection that carries it.
+    carrier: Option<Arc<Connection>>,
     address: IpAddr,
     number: u64,
     closing: Arc<Notify>,
@@ -64,8 +65,8 @@ impl Connections {
         anonymous.change(address, |connections| connections.insert(number, closing.clone()));
         Connection {
             place: Place::new(&self.queue),
-            anonymous: self.anonymous.clone(),
-            known: self.known.clone(),
+            all: self.clone(),
+            carrier: None,
             address,
             number,
             closing,
@@ -101,13 +102,21 @@ impl AnonymousConnections {
 }
 
 impl Connection {
+    /// An entry for one of its streams, which counts as another connection.
+    pub fn open_stream(self: &Arc<Self>) -> Self {
+        let mut stream = self.all.admit(self.address);
+        (stream.place, stream.carrier) = (Arc::clone(&self.place), Some(Arc::clone(self)));
+        stream
+    }
+
     /// Counts the connection against the account of its latest request, unless that is anonymous.
     pub fn assign(&self, account: &Account) -> Result<(), Refusal> {
+        self.carrier.iter().try_for_each(|carrier| carrier.assign(account))?;
         let (mut lease, holder) = (self.lease.lock(), account.holder());
         if !matches!(holder, Holder::Anonymous(_)) && lease.as_ref().is_none_or(|(present, _)| present != holder) {
             let earlier = lease.replace((holder.clone(), account.take(Resource::Connections, 1)?));
             if earlier.is_none() {
-                *self.known.lock().entry(self.address).or_default() += 1;
+                *self.all.known.lock().entry(self.address).or_default() += 1;
             }
             self.leave_anonymous();
         }
@@ -116,11 +125,12 @@ impl Connection {
 
     /// Whether any open connection from its address has shown a token.
     pub fn shares_address_with_a_token(&self) -> bool {
-        self.known.lock().contains_key(&self.address)
+        self.all.known.lock().contains_key(&self.address)
     }
 
+    /// Drops whatever has been written to it and not read. That of a stream lies with its carrier.
     pub fn close(&self) {
-        self.closing.notify_one();
+        self.carrier.as_deref().unwrap_or(self).closing.notify_one();
     }
 
     /// Has the connection closed when this token is revoked, in place of any earlier one.
@@ -143,7 +153,7 @@ impl Connection {
     }
 
     fn leave_anonymous(&self) {
-        self.anonymous.lock().change(self.address, |connections| connections.remove(&self.number));
+        self.all.anonymous.lock().change(self.address, |connections| connections.remove(&self.number));
     }
 }
 
@@ -151,7 +161,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.leave_anonymous();
         if self.lease.get_mut().is_some()
-            && let Entry::Occupied(mut count) = self.known.lock().entry(self.address)
+            && let Entry::Occupied(mut count) = self.all.known.lock().entry(self.address)
         {
             *count.get_mut() -= 1;
             if *count.get() == 0 {

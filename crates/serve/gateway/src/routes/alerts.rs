@@ -216,7 +216,7 @@ impl Feed {
                     | ReadError::Unavailable
                     | ReadError::PinLost,
                 ) => Vec::new(),
-                Err(ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_)) => return None,
+                Err(ReadError::UnknownProgram(_) | ReadError::NoScore | ReadError::SwitchedOff(_)) => return None,
             };
             if !events.is_empty() {
                 let mut length = Length(0);

@@ -25,10 +25,11 @@ impl TlsFiles {
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|why| FileError::new(&self.certificate, why))?;
         let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|why| FileError::new(&self.key, why))?;
-        let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|why| FileError::new(&self.certificate, why))?;
+        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         Ok(Arc::new(config).into())
     }
 }

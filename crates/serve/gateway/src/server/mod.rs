@@ -2,6 +2,7 @@
 
 pub mod front;
 mod greeting;
+mod http2;
 mod identity;
 mod meter;
 
@@ -89,8 +90,10 @@ async fn serve_connection(
                 security.admit_handshake(peer.0, &connection).await;
                 greeting.answer(&tls, stream).await
             };
-            if let Ok(Ok(stream)) = tokio::time::timeout(HEAD_LIMIT, handshake).await {
-                serve_http(stream, peer, connection, router).await;
+            let Ok(Ok(stream)) = Box::pin(tokio::time::timeout(HEAD_LIMIT, handshake)).await else { return };
+            match stream.get_ref().1.alpn_protocol() {
+                Some(b"h2") => Box::pin(http2::serve(stream, peer, connection, router)).await,
+                _ => Box::pin(serve_http(stream, peer, connection, router)).await,
             }
         }
     }

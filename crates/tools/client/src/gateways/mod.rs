@@ -85,6 +85,8 @@ fn http_client(credentials: &Credentials, uses_tls: bool) -> Result<reqwest::Cli
     let mut builder = reqwest::Client::builder()
         .no_proxy()
         .redirect(Policy::none())
+        // On a connection of its own, a download that is not read holds up nothing else.
+        .http1_only()
         .connect_timeout(CONNECT_LIMIT)
         .pool_idle_timeout(IDLE_LIMIT);
     if let Some(token) = &credentials.token {
