@@ -14,7 +14,7 @@ export interface Turn {
 /** Waits until this tab may open a feed. */
 export async function takeTurn(stop: AbortSignal): Promise<Turn> {
   const [page] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  if (["h2", "h3"].includes(page?.nextHopProtocol)) return { isWanted: async () => false, end() {} };
+  if (["h2", "h3"].includes(page?.nextHopProtocol ?? "")) return { isWanted: async () => false, end() {} };
   return navigator.locks ? takeAnyLock(stop) : whileVisible(stop);
 }
 

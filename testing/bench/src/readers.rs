@@ -196,7 +196,8 @@ pub(crate) async fn check_screenings(state: &SessionState, plan: &Plan, checked:
         sleep(CHECK_PAUSE).await;
         let id = scored.get(turn / 2 % scored.len().max(1)).filter(|_| turn % 2 == 0).copied().unwrap_or(id);
         let client = &gateways[below(mix_all([turn as u64]), gateways.len())];
-        let asking = async { tokio::try_join!(client.screen(id, Wanted::LATEST), client.results(id, None, Wanted::LATEST)) };
+        let asking =
+            async { tokio::try_join!(client.screen(id, Wanted::LATEST), client.results(id, None, Wanted::LATEST)) };
         let Ok(Ok((screened, home))) = timeout(READ_LIMIT, asking).await else { continue };
         let score = match home.value {
             Some(Scored { score: None }) => continue,

@@ -127,7 +127,14 @@ impl Session {
         });
         let began_s =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(state.now() - start).as_secs_f64();
-        Ok(Report { faults: recoveries.collect(), screenings_checked: checked.into_inner(), export, began_s, generator_late_s: starved.as_secs_f64(), ..report })
+        Ok(Report {
+            faults: recoveries.collect(),
+            screenings_checked: checked.into_inner(),
+            export,
+            began_s,
+            generator_late_s: starved.as_secs_f64(),
+            ..report
+        })
     }
 
     /// A run starts on a whole second of the session, so that the timeline's seconds are its own.

@@ -198,7 +198,8 @@ impl Cluster {
     pub(crate) fn crash(&self, number: usize) {
         let node = self.node(number);
         self.world.observer.count(HINDERED_COORDINATORS, node.role == Role::Coordinator);
-        self.nodes.lock()[number] = Node { process: None, frontend: None, outcomes: None, screener: None, ..node.clone() };
+        self.nodes.lock()[number] =
+            Node { process: None, frontend: None, outcomes: None, screener: None, ..node.clone() };
         node.process.inspect(|process| process.kill());
     }
 

@@ -89,7 +89,8 @@ pub(crate) async fn caught_up(cluster: &Cluster) -> Verdict {
     for gateway in GATEWAYS {
         let catching_up = async {
             loop {
-                let has_score = cluster.reader(gateway).await.latest().map(|it| ScoreColumn::kept(&it.layout).is_some());
+                let has_score =
+                    cluster.reader(gateway).await.latest().map(|it| ScoreColumn::kept(&it.layout).is_some());
                 let figures = cluster.node(gateway).screener.map(|screener| screener.figures()).unwrap_or_default();
                 if has_score == Some(false) || (figures.coverage > 0.0 && figures.bytes <= bytes_max) {
                     return;
@@ -97,7 +98,11 @@ pub(crate) async fn caught_up(cluster: &Cluster) -> Verdict {
                 cluster.world.sleep(Duration::from_millis(100)).await;
             }
         };
-        require!("progress", cluster.world.within(PATIENCE, catching_up).await.is_some(), "node {gateway} asks the homes");
+        require!(
+            "progress",
+            cluster.world.within(PATIENCE, catching_up).await.is_some(),
+            "node {gateway} asks the homes"
+        );
     }
     Ok(())
 }

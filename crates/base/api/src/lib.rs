@@ -35,8 +35,8 @@ pub use marks::{MarkDetails, Marked};
 pub use problem::{Conflict, Problem};
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{
-    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Screening, Stamp, Stamped, Subscriber,
-    Wanted,
+    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Screening, Stamp, Stamped,
+    Subscriber, Wanted,
 };
 pub use rules::{
     CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Standing, Standings,

@@ -110,9 +110,8 @@ impl WorkerService {
                 let published = versions.at_least(proof);
                 reply.with(published.map(|it| (it.summary.stamp, ids.into_iter().map(|id| it.get(id)).collect())))
             }
-            ToWorker::ScoreChanges { buckets, after, through, limit, reply } => {
-                reply.with(host.runtime.within(SCORES_HOLD, versions.score_changes(&buckets, after, through, limit)).await)
-            }
+            ToWorker::ScoreChanges { buckets, after, through, limit, reply } => reply
+                .with(host.runtime.within(SCORES_HOLD, versions.score_changes(&buckets, after, through, limit)).await),
             ToWorker::Scores { proof, buckets, limit, reply } => {
                 let (permit, published) = (self.score_pages.acquire().await, versions.at_least(proof));
                 let page = move || published.map(|it| (it.proof().superstep, it.table.scores(&buckets, limit)));

@@ -56,8 +56,11 @@ pub(crate) mod read_comparison {
 pub(crate) mod read_lookups {
     use super::Duration;
 
-    /// A worker that has not answered by now may be frozen or short of CPU, so the backups of its buckets are asked too.
+    /// A worker that takes longer than usual may be frozen or short of CPU, so the backups of its buckets are asked too.
+    /// That is after this long at least,
     pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(3);
+    /// and this long at most.
+    pub(crate) const HEDGE_DELAY_MAX: Duration = Duration::from_millis(50);
 }
 
 pub(crate) mod read {

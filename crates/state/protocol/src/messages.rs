@@ -14,7 +14,9 @@ use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
 use crate::log_fault::LogFault;
 use crate::record_id::RecordId;
-use crate::results::{BucketScores, BucketSet, News, PinId, PinMoment, PinnedQuery, Proof, Stamp, Stamped, Trigger, VertexResult};
+use crate::results::{
+    BucketScores, BucketSet, News, PinId, PinMoment, PinnedQuery, Proof, Stamp, Stamped, Trigger, VertexResult,
+};
 use crate::rpc::{Request, ask, requests};
 use crate::sickness::CheckResults;
 use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};

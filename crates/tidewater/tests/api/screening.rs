@@ -127,7 +127,8 @@ async fn a_frozen_worker_and_a_lost_one_fail_no_screening_under_a_stream() {
                 worker.thaw();
             }
             // A second fault before the copies are whole again could take both of some scores.
-            eventually("it is back", async || client.status(Wanted::LATEST).await.unwrap().value.worker_count == 3).await;
+            eventually("it is back", async || client.status(Wanted::LATEST).await.unwrap().value.worker_count == 3)
+                .await;
             await_tables(&cluster).await;
         }
         is_over.store(true, Ordering::Relaxed);
@@ -188,9 +189,11 @@ async fn a_number_is_taken_as_it_is_dialled_and_another_program_only_by_name() {
 async fn it_takes_a_reader_and_is_counted_in_the_audit_file() {
     let site = Site::start(&["--workers", "1"]).await;
     assert_eq!(get(&site.cluster, "/v1/screen/7").await.status, 401);
-    let as_role = async |role| Reply::to(request(&site.cluster, Method::GET, "/v1/screen/7").bearer_auth(site.token(role))).await;
+    let as_role =
+        async |role| Reply::to(request(&site.cluster, Method::GET, "/v1/screen/7").bearer_auth(site.token(role))).await;
     assert_eq!((as_role(Role::Monitor).await.status, as_role(Role::Reader).await.status), (403, 200));
     let audit = site.cluster.dir().join("data/gateway-0.audit");
-    let is_counted = |line: &str| line.contains(r#""who":"reader""#) && line.contains(r#""GET /v1/screen/{id}","requests":1,"#);
+    let is_counted =
+        |line: &str| line.contains(r#""who":"reader""#) && line.contains(r#""GET /v1/screen/{id}","requests":1,"#);
     eventually("it is counted", async || std::fs::read_to_string(&audit).unwrap().lines().any(is_counted)).await;
 }

@@ -59,8 +59,12 @@ impl Guarded {
     }
 
     fn http(&self) -> reqwest::Client {
+        self.any_http().http1_only().build().unwrap()
+    }
+
+    fn any_http(&self) -> reqwest::ClientBuilder {
         let authority = reqwest::Certificate::from_pem(&self.authority()).unwrap();
-        reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap()
+        reqwest::Client::builder().no_proxy().tls_certs_only([authority])
     }
 
     fn request(&self, method: Method, path: &str, token: &str) -> RequestBuilder {
@@ -193,6 +197,44 @@ async fn unknown_clients_get_no_connection_and_a_deleted_token_stops_working() {
     });
     assert!(refusal.await.unwrap().to_string().contains("revoked"));
     guarded.client(Some(&guarded.tokens[1])).status(Wanted::LATEST).await.unwrap();
+}
+
+#[tokio::test]
+async fn tokens_share_a_connection_of_http_2_and_a_revoked_one_loses_only_its_own_streams() {
+    let guarded = Guarded::start().await;
+    let (http, [reader, writer, _]) = (guarded.any_http().build().unwrap(), &guarded.tokens);
+    let get = |path: &str, token| http.get(format!("{}/v1/{path}", guarded.cluster.gateways()[0])).bearer_auth(token);
+    let mut revoked = get("alerts?threshold=1", reader).send().await.unwrap();
+    let mut kept = get("alerts?threshold=1", writer).send().await.unwrap();
+    assert_eq!((revoked.version(), revoked.status().as_u16()), (reqwest::Version::HTTP_2, 200));
+    let screenings = join_all((0..600).map(|id| Reply::to(get(&format!("screen/{id}?wait_ms=120000"), writer)))).await;
+    assert!(screenings.iter().zip(0..).all(|(reply, id)| reply.status == 429 || reply.json()["id"] == id));
+
+    let file = guarded.secrets.path().join("tokens");
+    fs::write(file.with_extension("new"), fs::read_to_string(&file).unwrap().split_once('\n').unwrap().1).unwrap();
+    fs::rename(file.with_extension("new"), file).unwrap();
+    let breaking = async { while revoked.chunk().await.transpose().expect("it must not end well").is_ok() {} };
+    tokio::time::timeout(PATIENCE, breaking).await.unwrap();
+    assert_eq!(guarded.write(writer, "a,0,flag,7788,,,").await.status, 200);
+    while !String::from_utf8_lossy(&kept.chunk().await.unwrap().unwrap()).contains("7788") {}
+    assert_eq!(Reply::to(get("export/flags", writer)).await.text(), "id\n7788\n");
+}
+
+#[tokio::test]
+async fn without_tokens_a_gateway_answers_to_no_other_name_in_http_2_either() {
+    let secrets = TempDir::new().unwrap();
+    make(secrets.path(), &["certificates", "--out", "."]);
+    let [certificate, key, settings] = ["gateway.pem", "gateway.key", "settings"].map(|name| secrets.path().join(name));
+    fs::write(&settings, format!("[gateway]\ncertificate = {certificate:?}\nkey = {key:?}")).unwrap();
+    let cluster = Cluster::start(BINARY, &["--workers", "1", "--config", settings.to_str().unwrap()]);
+    let address: std::net::SocketAddr = cluster.gateways()[0].trim_start_matches("https://").parse().unwrap();
+    let http =
+        reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).resolve("rebound.test", address);
+    let http = http.build().unwrap();
+    for (name, status) in [("127.0.0.1", 200), ("rebound.test", 403)] {
+        let answer = http.get(format!("https://{name}:{}/openapi.json", address.port())).send().await.unwrap();
+        assert_eq!((answer.version(), answer.status().as_u16()), (reqwest::Version::HTTP_2, status));
+    }
 }
 
 #[tokio::test]

@@ -115,7 +115,7 @@ async fn beyond_loopback_metrics_need_a_token_which_can_read_nothing_else() {
     await_output(&gateway, "listening on");
 
     let authority = reqwest::Certificate::from_pem(&std::fs::read(folder.join("authority.pem")).unwrap()).unwrap();
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
+    let http = reqwest::Client::builder().no_proxy().http1_only().tls_certs_only([authority]).build().unwrap();
     let token = token.trim();
     for (path, token, status) in
         [("healthz", "", 200), ("metrics", "", 401), ("metrics", token, 200), ("v1/status", token, 403)]

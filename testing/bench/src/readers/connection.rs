@@ -91,7 +91,12 @@ pub(super) struct Outcome {
 }
 
 impl Connection {
-    pub(super) async fn read(&mut self, endpoint: &Endpoint, read: &ScheduledRead, floor: Stamp) -> io::Result<Outcome> {
+    pub(super) async fn read(
+        &mut self,
+        endpoint: &Endpoint,
+        read: &ScheduledRead,
+        floor: Stamp,
+    ) -> io::Result<Outcome> {
         self.buffer.clear();
         let route = if read.is_screening { "screen" } else { "subscribers" };
         write!(self.buffer, "GET {}/{route}/{}", endpoint.path, read.id)?;

@@ -69,7 +69,9 @@ async fn an_answer_that_is_older_than_an_earlier_one_is_noticed() {
     let readers = Readers::new(&session(&[url]));
     for (id, has_gone_back) in [(4, false), (5, false), (5, false), (4, true)] {
         let (sender, reads) = unbounded_channel();
-        sender.send(vec![ScheduledRead { due: readers.state.now(), id, has_floor: false, is_screening: false }]).unwrap();
+        sender
+            .send(vec![ScheduledRead { due: readers.state.now(), id, has_floor: false, is_screening: false }])
+            .unwrap();
         drop(sender);
         let (thread, endpoints) = (readers.clone(), endpoints.clone());
         joined(spawn_blocking(move || thread.run_thread(endpoints, reads))).await.unwrap();

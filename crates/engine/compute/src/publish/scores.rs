@@ -163,7 +163,8 @@ mod tests {
     }
 
     fn changes(log: &ScoreLog, after: Superstep, superstep: Superstep, limit: usize) -> (usize, Tally) {
-        let found = log.changes(&BucketSet::from_iter(0..BUCKETS), after, Stamp { superstep, ..Stamp::default() }, limit);
+        let found =
+            log.changes(&BucketSet::from_iter(0..BUCKETS), after, Stamp { superstep, ..Stamp::default() }, limit);
         (found.changes.len(), found.tally)
     }
 

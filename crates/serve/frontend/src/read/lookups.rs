@@ -3,12 +3,12 @@
 //! Each worker has one call under way at most, and the reads that come meanwhile share the next. So a lone read never
 //! waits, and the busier a gateway is, the less a read costs. `journal/single-reads.md` has the figures.
 
-use crate::limits::read_lookups::HEDGE_DELAY;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, select};
@@ -21,6 +21,7 @@ use tidewater_protocol::results::{Proof, Stamped, VertexResult};
 use tidewater_protocol::rpc::ask;
 
 use super::READ_LIMIT;
+use crate::limits::read_lookups::{HEDGE_DELAY, HEDGE_DELAY_MAX};
 
 type Found = Stamped<Option<VertexResult>>;
 
@@ -32,6 +33,27 @@ struct Shared {
     host: Host,
     /// Only for the workers that have a call under way.
     queues: Mutex<BTreeMap<Address, Queue>>,
+    round_trip: Mutex<RoundTrip>,
+}
+
+/// How long calls have been taking, with any queue at either end, as TCP estimates it. A fixed delay would have a busy
+/// gateway, or one in another zone, ask for everything twice.
+#[derive(Default)]
+struct RoundTrip {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl RoundTrip {
+    fn note(&mut self, took: Duration) {
+        let took = took.min(HEDGE_DELAY_MAX);
+        self.deviation = (self.deviation * 7 + self.mean.abs_diff(took)) / 8;
+        self.mean = (self.mean * 15 + took) / 16;
+    }
+
+    fn hedge_delay(&self) -> Duration {
+        (self.mean * 3 / 2 + self.deviation * 4).clamp(HEDGE_DELAY, HEDGE_DELAY_MAX)
+    }
 }
 
 #[derive(Default)]
@@ -60,7 +82,7 @@ pub(super) struct Ticket {
 
 impl Lookups {
     pub(super) fn new(host: &Host) -> Self {
-        Self(Arc::new(Shared { host: host.clone(), queues: Mutex::default() }))
+        Self(Arc::new(Shared { host: host.clone(), queues: Mutex::default(), round_trip: Mutex::default() }))
     }
 
     /// Asks only a vertex's home. As soon as that is late, it fails with the ticket by which to go on waiting.
@@ -123,7 +145,8 @@ impl Shared {
     async fn send_all(self: Arc<Self>, worker: Address) {
         while let Some((request, progress)) = self.change_queue(&worker, Queue::take_next) {
             let mut call = Arc::clone(&self).call(worker.clone(), request, Arc::clone(&progress)).boxed();
-            if self.host.runtime.within(HEDGE_DELAY, &mut call).await.is_none() {
+            let hedge_delay = self.round_trip.lock().hedge_delay();
+            if self.host.runtime.within(hedge_delay, &mut call).await.is_none() {
                 progress.update(|progress| *progress = Progress::Late);
                 self.change_queue(&worker, Queue::note_late_call);
                 let shared = Arc::clone(&self);
@@ -135,7 +158,11 @@ impl Shared {
     }
 
     async fn call(self: Arc<Self>, worker: Address, request: to_worker::Vertices, progress: Arc<Watched<Progress>>) {
+        let began = self.host.runtime.now();
         let answer = ask(&self.host, &worker, &request, READ_LIMIT).await.flatten();
+        if answer.is_some() {
+            self.round_trip.lock().note(self.host.runtime.now() - began);
+        }
         let answer = answer.filter(|(_, results)| results.len() == request.ids.len());
         progress.update(|progress| *progress = Progress::Ended(answer));
     }

@@ -24,8 +24,8 @@ use tidewater_protocol::rpc::{Request, ask};
 use super::Tables;
 use super::table::ScoreTable;
 use crate::limits::screen::{
-    CHANGES_LIMIT, CHANGES_PER_TURN, GROWTH_PAUSE, HEDGE_DELAY, PAGE_HEDGE_DELAY, PAGE_LIMIT, PAGE_SCORES, PAGES_AT_ONCE,
-    RETRY_PAUSE, TABLE_PATIENCE,
+    CHANGES_LIMIT, CHANGES_PER_TURN, GROWTH_PAUSE, HEDGE_DELAY, PAGE_HEDGE_DELAY, PAGE_LIMIT, PAGE_SCORES,
+    PAGES_AT_ONCE, RETRY_PAUSE, TABLE_PATIENCE,
 };
 use crate::read::{Reader, View};
 
@@ -53,7 +53,16 @@ struct Part {
 
 impl Follower {
     pub(super) fn new(reader: &Reader, tables: &Arc<Tables>, replica: usize, scores_max: u64) -> Self {
-        Self { reader: reader.clone(), tables: Arc::clone(tables), replica, scores_max, applied: None, least: 0, reloads: 0, resized_at: Duration::ZERO }
+        Self {
+            reader: reader.clone(),
+            tables: Arc::clone(tables),
+            replica,
+            scores_max,
+            applied: None,
+            least: 0,
+            reloads: 0,
+            resized_at: Duration::ZERO,
+        }
     }
 
     /// It never ends.
@@ -62,7 +71,8 @@ impl Follower {
         loop {
             selector.view().until_counted(replica, true).await;
             let layout = Arc::clone(selector.view().summarised(replica, 0).await.layout());
-            let (later_term, dropping) = (selector.view().epoch_after(&layout.epoch), selector.view().until_counted(replica, false));
+            let (later_term, dropping) =
+                (selector.view().epoch_after(&layout.epoch), selector.view().until_counted(replica, false));
             race(race(later_term.boxed(), dropping.boxed()), self.follow_term(&layout).boxed()).await;
             if !selector.view().replicas().contains(&replica) {
                 self.drop_table();
@@ -108,7 +118,8 @@ impl Follower {
         }
         self.apply(&answers).await;
         self.applied = Some(stamp.superstep);
-        let differs = |table: &ScoreTable, (part, answer): &(&Part, &ScoreChanges)| table.tally(&part.buckets) != answer.tally;
+        let differs =
+            |table: &ScoreTable, (part, answer): &(&Part, &ScoreChanges)| table.tally(&part.buckets) != answer.tally;
         let wrong = self.with_table(|table| Vec::from_iter(parts.iter().zip(&answers).filter(|it| differs(table, it))));
         if wrong.is_empty() {
             self.with_table(|table| table.show(stamp));
@@ -124,7 +135,13 @@ impl Follower {
     }
 
     /// Every part's changes, `through` a completed superstep or else through the next that is staged.
-    async fn gather(&self, epoch: &Epoch, parts: &[Part], after: Superstep, through: Option<Stamp>) -> Vec<ScoreChanges> {
+    async fn gather(
+        &self,
+        epoch: &Epoch,
+        parts: &[Part],
+        after: Superstep,
+        through: Option<Stamp>,
+    ) -> Vec<ScoreChanges> {
         let (runtime, is_late) = (&self.host().runtime, &Watched::new(false));
         let (after, limit) = (Proof::new(epoch, after), self.room(epoch) as usize / 4 / parts.len());
         let asking = parts.iter().map(|part| async move {

@@ -60,7 +60,12 @@ impl Screener {
 
     /// A number's score by the named program, or else by the first that gives scores. It waits only briefly, and only for
     /// a table that is keeping up. After `None`, [ask the home](Self::screen_at_home).
-    pub async fn screen_from_memory(&self, id: VertexId, program: Option<&str>, wanted: Wanted) -> Option<Answer<Score>> {
+    pub async fn screen_from_memory(
+        &self,
+        id: VertexId,
+        program: Option<&str>,
+        wanted: Wanted,
+    ) -> Option<Answer<Score>> {
         let (runtime, view) = (&self.reader.0.host.runtime, self.reader.0.selector.view());
         let least = view.with_floor(wanted);
         if let Some(found) = self.look_up(id, program, least) {

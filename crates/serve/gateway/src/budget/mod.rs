@@ -24,7 +24,10 @@ use tokio::task::JoinSet;
 use self::handshakes::AddressHandshakes;
 pub use self::handshakes::Handshakes;
 pub use self::limiter::RateLimiter;
-use crate::limits::{ANONYMOUS_REQUEST_COST, Allowance, RATE_BURST, Resource, SCREENINGS_PER_REQUEST, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND};
+use crate::limits::{
+    ANONYMOUS_REQUEST_COST, Allowance, RATE_BURST, Resource, SCREENINGS_PER_REQUEST, SMALL_ANSWER_BYTES_MAX,
+    UPLOAD_BYTES_PER_SECOND,
+};
 use crate::refusal::Refusal;
 
 /// Whom a request is charged to.

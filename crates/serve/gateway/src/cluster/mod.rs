@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
-use tidewater_frontend::{Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer};
+use tidewater_frontend::{
+    Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer,
+};
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
 use tidewater_protocol::epoch::Epoch;
@@ -136,7 +138,8 @@ impl Cluster {
         let wanted =
             tidewater_frontend::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
         question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
-            (ReadError::UnknownProgram(_) | ReadError::NoScore | ReadError::SwitchedOff(_), _) | (_, Health::Running) => error.into(),
+            (ReadError::UnknownProgram(_) | ReadError::NoScore | ReadError::SwitchedOff(_), _)
+            | (_, Health::Running) => error.into(),
             (_, health) => Refusal::unavailable(format!("{error}; {health}")),
         })
     }

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, Router};
 use axum::extract::{FromRef, FromRequestParts, Request, State};
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Router};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidewater_records::Reading;
@@ -85,7 +85,8 @@ impl Dispatcher {
             let handle = |request| handle(request).map(IntoResponse::into_response);
             with_role(self.state.security(), Role::Reader, route, request, handle).await
         };
-        front::around(&self.state, self.hosts, route, request, |it| if_allowed(it).map(IntoResponse::into_response)).await
+        front::around(&self.state, self.hosts, route, request, |it| if_allowed(it).map(IntoResponse::into_response))
+            .await
     }
 }
 

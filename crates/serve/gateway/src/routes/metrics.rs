@@ -61,7 +61,11 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("gateway_audit_failing", "1 while the audit log cannot be written", security.audit().is_failing().into());
     let screening = cluster.screening_figures();
     gauge("gateway_screening_bytes", "The memory that its copy of the scores takes", screening.bytes as f64);
-    gauge("gateway_screening_ratio", "The share of numbers that it screens without asking a worker", screening.coverage);
+    gauge(
+        "gateway_screening_ratio",
+        "The share of numbers that it screens without asking a worker",
+        screening.coverage,
+    );
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
     gauge("memory_full", "1 while inserts are refused for lack of memory", cluster.is_memory_full().into());
     let exposed = cluster.zone_losses().iter().filter(|loss| !loss.harms.is_empty()).count();

@@ -43,7 +43,8 @@ pub async fn screen(
 ) -> Result<Response, Refusal> {
     let (program, wanted) = (program.as_deref(), asked.with_floor_alone().await?);
     let screener = cluster.screener(wanted.wait()).await?;
-    let from_memory = cluster.read(wanted, async |_, wanted| Ok(screener.screen_from_memory(id, program, wanted).await));
+    let from_memory =
+        cluster.read(wanted, async |_, wanted| Ok(screener.screen_from_memory(id, program, wanted).await));
     let at_home = async {
         account.charge_read_at_home();
         let _waiting = cluster.is_yet_to_come(wanted).then(|| account.take(Resource::Waits, 1)).transpose()?;

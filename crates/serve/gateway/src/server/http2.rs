@@ -108,7 +108,8 @@ impl Stream {
 
 impl<Work: Future<Output = ()> + Send + 'static> Executor<Work> for Streams {
     fn execute(&self, work: Work) {
-        let stream = Arc::new(Stream { connection: Arc::new(self.connection.open_stream()), stalled_since: Mutex::default() });
+        let stream =
+            Arc::new(Stream { connection: Arc::new(self.connection.open_stream()), stalled_since: Mutex::default() });
         let open = self.open.clone();
         open.send_modify(|count| *count += 1);
         tokio::spawn(async move {

@@ -48,7 +48,8 @@ pub async fn meter(
     }
     request.extensions_mut().insert(account.clone());
     // Many screenings bring a floor that this gateway is about to hear of. Their handler counts those that wait longer.
-    let waiting = (route != SCREENING && will_wait(cluster, &request)).then(|| account.take(Resource::Waits, 1)).transpose();
+    let waiting =
+        (route != SCREENING && will_wait(cluster, &request)).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
         Ok(_lease) => hold_until_read(answer(request).await, &account, connection).await.into_response(),
         Err(refusal) => refusal.into_response(),

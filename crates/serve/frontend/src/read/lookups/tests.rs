@@ -1,3 +1,5 @@
+use std::sync::OnceLock;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -12,6 +14,8 @@ use super::*;
 #[derive(Default)]
 struct Worker {
     is_frozen: bool,
+    /// How long each answer takes, by this clock.
+    delay: OnceLock<(Host, Duration)>,
     calls: Mutex<usize>,
 }
 
@@ -21,6 +25,9 @@ impl Service for Worker {
 
     async fn answer(&self, request: Bytes) -> Bytes {
         *self.calls.lock() += 1;
+        if let Some((host, delay)) = self.delay.get() {
+            host.runtime.sleep(*delay).await;
+        }
         let find = |id: VertexId| id.is_multiple_of(2).then_some(VertexResult { id, owner: 0, rows: Vec::new() });
         serve(request, async |request| match request {
             ToWorker::Vertices { proof, ids, reply } if !self.is_frozen => {
@@ -83,4 +90,16 @@ fn a_late_home_is_asked_again_only_for_another_layout() {
         assert!(cluster.block_on(lookups.find(&epoch, Proof { term, superstep: 2, ..proof }, 2, late)).is_none());
         assert_eq!(*workers[0].calls.lock(), calls);
     }
+}
+
+#[test]
+fn homes_that_are_all_far_away_are_soon_asked_only_once() {
+    let workers: [Arc<Worker>; 2] = Default::default();
+    let (cluster, epoch) = start(&workers);
+    workers.iter().for_each(|worker| _ = worker.delay.set((cluster.host(), 3 * HEDGE_DELAY)));
+    let lookups = Lookups::new(&cluster.host());
+    for id in 0..100 {
+        assert!(cluster.block_on(lookups.find(&epoch, Proof::new(&epoch, 1), id, None)).is_some());
+    }
+    assert!(workers.iter().map(|worker| *worker.calls.lock()).sum::<usize>() < 110);
 }
