@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # reads.sh BINARY READS[:FLOORLESS]...: single reads under a stream, on Kafka, with four cores for each of two gateways alone.
 # Each argument after the first is one run. In 200000:0.5, half of the reads bring no floor, and a tenth are of unknown
-# numbers. A bare rate has neither, and suits release 0.1.0 too.
+# numbers. They are screenings, unless SCREENINGS=0. A bare rate has none of that, and suits release 0.1.0 too.
 set -euo pipefail
 binary=$1
 shift
@@ -26,7 +26,7 @@ state=(--bulk --settle 15) earlier=
 while [ $# -gt 0 ]; do
     verify=$([ $# = 1 ] && echo sampled || echo none)
     mix=()
-    [[ $1 != *:* ]] || mix=(--floorless-reads "${1#*:}" --unknown-reads 0.1)
+    [[ $1 != *:* ]] || mix=(--floorless-reads "${1#*:}" --unknown-reads 0.1 --screenings "${SCREENINGS:-1}")
     "$binary" bench "${options[@]}" "${state[@]}" --reads "${1%:*}" "${mix[@]}" --verify "$verify" >/dev/null 2>"$folder/errors" ||
         { tail -n 3 "$folder/errors"; exit 1; }
     python3 - "$1" "$folder/report.json" <<'PYTHON'
