@@ -77,7 +77,7 @@ def flag_when_up() -> None:
 
 with tempfile.TemporaryDirectory() as folder:
     with running("kamailio", "-DD", "-E", "-Y", folder, "-f", str(Path(__file__).with_name("kamailio.cfg"))):
-        with running(sys.argv[1], "up", "--dir", f"{folder}/cluster", "--workers", "2", "--region", "GB"):
+        with running(sys.argv[1], "up", "--dir", f"{folder}/cluster", "--workers", "2", "--region=GB", "--programs=fraud"):
             flag_when_up()
             for written in "07400123456", f"+{FRAUD}", f"00{FRAUD}":
                 expect(written, "declined")

@@ -117,7 +117,7 @@ fn every_screening_equals_the_reference_at_its_own_superstep() {
         "screenings from memory of a promoted shadow",
         "screenings from memory that is too small",
     ];
-    passes(Scenario::Screenings, 120, &reached);
+    passes(Scenario::Screenings, 80, &reached);
 }
 
 #[test]

@@ -11,6 +11,12 @@ use super::*;
 
 const UNKNOWN: u64 = 999_999;
 
+async fn start_with(settings: &str, workers: &str) -> Cluster {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, settings).unwrap();
+    start(&["--workers", workers, "--config", file.path().to_str().unwrap()]).await
+}
+
 /// The value of a gateway's gauge about screening.
 async fn gauge(url: &str, name: &str) -> f64 {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
@@ -55,7 +61,7 @@ async fn assert_screened(cluster: &Cluster, scores: &BTreeMap<u64, u64>, query: 
 
 #[tokio::test]
 async fn no_worker_is_needed_and_scores_follow_flags_restarts_and_restores() {
-    let cluster = start(&["--workers", "3", "--failure-timeout", "600s"]).await;
+    let cluster = start_with("[coordinator]\nfailure_timeout = \"3m\"", "3").await;
     apply(&cluster, "calls", &rings(20)).await;
     let scores = exported_scores(&cluster).await;
     let position = apply(&cluster, "nothing", &[Change::Unflag(UNKNOWN)]).await;
@@ -138,10 +144,7 @@ async fn a_frozen_worker_and_a_lost_one_fail_no_screening_under_a_stream() {
 
 #[tokio::test]
 async fn scores_that_do_not_fit_are_asked_of_the_workers() {
-    let folder = tempfile::tempdir().unwrap();
-    let settings = folder.path().join("settings");
-    std::fs::write(&settings, "[gateway]\nscreening_memory = \"1200B\"").unwrap();
-    let cluster = start(&["--workers", "2", "--config", settings.to_str().unwrap()]).await;
+    let cluster = start_with("[gateway]\nscreening_memory = \"1200B\"", "2").await;
     apply(&cluster, "calls", &rings(150)).await;
     let scores = exported_scores(&cluster).await;
     for url in cluster.gateways() {

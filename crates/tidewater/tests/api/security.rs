@@ -217,7 +217,7 @@ async fn tokens_share_a_connection_of_http_2_and_a_revoked_one_loses_only_its_ow
     tokio::time::timeout(PATIENCE, breaking).await.unwrap();
     assert_eq!(guarded.write(writer, "a,0,flag,7788,,,").await.status, 200);
     while !String::from_utf8_lossy(&kept.chunk().await.unwrap().unwrap()).contains("7788") {}
-    assert_eq!(Reply::to(get("export/flags", writer)).await.text(), "id\n7788\n");
+    assert_eq!(Reply::to(get("export/flags", writer)).await.text(), "subscriber\n7788\n");
 }
 
 #[tokio::test]
