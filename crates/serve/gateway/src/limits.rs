@@ -158,11 +158,11 @@ pub const UNSENT_INDEX_BYTES_MAX: u64 = 2 << 30;
 /// The least that one of its nodes counts as.
 pub const NODE_BYTES_MIN: u64 = 128 << 10;
 
-/// A request has queued if it has waited so long for a thread,
+/// A queue is long if it would take over this long to work off,
 pub const QUEUE_LIMIT: Duration = Duration::from_millis(5);
-/// while at least so many others began.
-pub const QUEUED_REQUESTS_MIN: u64 = 128;
-/// A gateway is overloaded once most requests have queued in two windows of this length.
+/// and has at least so many connections in it.
+pub const LONG_QUEUE_MIN: i64 = 128;
+/// A gateway is overloaded once most requests have met one in two windows of this length.
 pub const OVERLOAD_WINDOW: Duration = Duration::from_millis(100);
 /// The least time between two of one connection's refusals for that. A thousand connections then cost a twentieth of a core.
 pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);

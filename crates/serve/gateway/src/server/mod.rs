@@ -62,7 +62,7 @@ pub async fn serve(
         tokio::spawn(async move {
             let serving = serve_connection(stream, Peer(peer), connection.clone(), tls, &security, router);
             tokio::select! {
-                () = connection.place.timed(serving) => {}
+                () = connection.place.counting(serving) => {}
                 () = connection.closed() => {}
             }
         });
