@@ -22,6 +22,7 @@ def test_the_learned_score_answers_the_same_questions(start: Callable[..., Clust
     subscriber, why, ring, contacts = client.subscriber(2), client.reasons(2), client.ring_of(2), client.contacts(2)
     assert subscriber and why and ring and ring.ring and contacts
     assert subscriber.risk is None and subscriber.score == why.score > 500 and why.reasons[0].points > 0
+    assert [client.screen(number).score for number in (2, "2", 999_999)] == [subscriber.score, subscriber.score, 0]
     assert (ring.ring.size, ring.ring.flagged, contacts.degree) == (12, 0, 211)
     assert {suspect.id for suspect in client.suspects(12).suspects} == set(range(12))
 

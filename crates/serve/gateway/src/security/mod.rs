@@ -76,8 +76,12 @@ impl Security {
         }
     }
 
-    pub fn forget_idle_accounts(&self) {
+    /// To be called about once a second.
+    pub fn tend_budgets(&self) {
         self.budgets.forget_idle();
+        if self.has_tokens() {
+            self.budgets.look_at_cores();
+        }
     }
 
     /// Follows changes to the file of tokens, and writes the audit log's counts.
