@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's share of a benchmark cluster: Kafka, SeaweedFS and Tidewater, without TLS.
+# Runs one machine's share of a benchmark cluster: Tidewater, SeaweedFS and any Kafka, without TLS.
 # Run the same step on every machine, by whatever means you reach them. README.md has the order.
 #
 #   machine.sh start      start whatever belongs here; run it again after a crash, or on a replacement of the same name
@@ -71,6 +71,7 @@ masters=$(addresses filer '&:9333.9334')
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
 export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG TIDEWATER_COORDINATORS
 TIDEWATER_LOG=kafka://$(addresses broker '&:9092')/$name${LOG_PROPERTIES:+?properties=$LOG_PROPERTIES}
+[ -n "$(having broker)" ] || TIDEWATER_LOG=replicated
 TIDEWATER_COORDINATORS=$(addresses coordinator '&:7402')
 # Its own S3 gateway, and some others. While a volume server is dead, a read that hangs at one may succeed at another.
 endpoints=$({ echo "$host" && having filer && { [ -n "$zone" ] || having store; }; } |
