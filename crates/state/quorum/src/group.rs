@@ -108,6 +108,10 @@ impl Group {
         let mut random = Rng::with_seed(seed);
         loop {
             let Err(error) = self.run_once(random.u64(1..)).await;
+            // Whatever its folder holds from now on, this cluster is not new.
+            if self.with(|node| node.origin()).is_some_and(|origin| origin != 0) {
+                self.may_found.store(false, Ordering::SeqCst);
+            }
             let problem = format!("its disk fails: {error}");
             if std::mem::replace(&mut *self.node.lock(), Err(problem.clone())).err() != Some(problem) {
                 tracing::error!("the voter of the {} log cannot use its disk: {error}", log_name(self.log));

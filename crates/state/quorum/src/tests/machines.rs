@@ -281,3 +281,25 @@ fn a_copy_of_another_seats_folder_counts_only_once_it_has_caught_up() {
     assert!(cluster.status(2).standing.is_blank());
     cluster.assert_nothing_lost(1);
 }
+
+#[test]
+fn a_voter_with_a_wrong_list_of_seats_stops_nobody() {
+    let mut cluster = Cluster::new(3);
+    let term = cluster.status(0).term;
+    let (apart, wider) = (cluster.add_machine(0), cluster.add_machine(1));
+    cluster.machines[apart].config.seats[1..].fill("nowhere".into());
+    cluster.machines[wider].config.seats.extend(["fourth".into(), "fifth".into()]);
+    [apart, wider].into_iter().for_each(|machine| cluster.start(machine));
+    assert!(longest_append(&mut cluster) <= ms(15));
+    assert_eq!((cluster.status(0).term, cluster.status(wider).last), (term, 0));
+}
+
+#[test]
+fn a_leader_that_cannot_commit_says_so_without_being_sent_a_record() {
+    let mut cluster = Cluster::new(3);
+    cluster.cut_power(2);
+    cluster.reboot(1);
+    cluster.run(ms(1000));
+    assert!(cluster.ask(|client| async move { client.end_hint().await }).is_ok());
+    assert!(cluster.ask(|client| async move { client.check_appends().await }).is_err());
+}

@@ -294,3 +294,19 @@ fn any_two_bad_disks_are_survived_in_a_power_cut_after_which_all_come_up() {
         cluster.assert_nothing_lost(1);
     }
 }
+
+#[test]
+fn voters_whose_folders_are_all_emptied_under_them_found_no_second_log() {
+    let mut cluster = Cluster::new(3);
+    cluster.append("before");
+    cluster.run(ms(100));
+    let disks = Vec::from_iter((0..3).map(|machine| cluster.copy_disk(machine)));
+    (0..3).for_each(|machine| cluster.disk(machine).contents = Contents::default());
+    // Otherwise the last to notice would fill the first again from its memory.
+    cluster.filter(|_| false);
+    cluster.run(ms(2000));
+    cluster.heal();
+    assert_none_leads(&mut cluster, &[0, 1, 2]);
+    disks.into_iter().enumerate().for_each(|(machine, contents)| cluster.disk(machine).contents = contents);
+    cluster.assert_nothing_lost(1);
+}

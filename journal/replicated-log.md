@@ -1,0 +1,142 @@
+# The replicated log
+
+## The problem
+
+A write was ordered by eight Java processes, and then synced and voted on again by three [witnesses](anchors.md). That seam had 130 of the
+525 bugs, the simulator could not run it, and an acknowledgement took 62 ms at p50. [durability](durability.md) had chosen Kafka so as to
+have no consensus of our own, but the witnesses had become one.
+
+A prototype of five voters on raft-rs acknowledged in 5.8 ms with the real engine on it. It also showed that **plain Raft is not enough:**
+with one old or empty disk it lost committed records in 374 of 2,000 simulated histories. This entry is about the voter and its client,
+in `crates/state/quorum`.
+
+## The library
+
+| | For | Against |
+|---|---|---|
+| **raft-rs 0.7.0** | No I/O and no tasks, so a seed replays. TiKV's | The release is from 2023, and needs protobuf 2 |
+| raft-rs from git | Has the fix for a stuck follower | An unpublished revision |
+| openraft | Very active | Owns its tasks and timers. Not tried |
+
+Raft is used for replication and for comparing logs, through `Raft` and not `RawNode`. Its clock is not used, so its one random draw
+decides nothing. Its messages are copied field by field into our own format, so protobuf parses nothing. Its build script runs a `protoc`
+that it brings along, but has none for Apple's processors. `.cargo/protobuf-build` stands in for that with a parser in Rust. The two
+generate the same types.
+
+## The rules
+
+They are in [`rules.rs`](../crates/state/quorum/src/rules.rs), which is pure. Four are the prototype's. These choices are new.
+
+**Waiting for the fifth is passive.** The plan was that an election in doubt asks all five, and that any refusal stops it. But a voter with
+a full or hanging disk never answers, and one that still follows a leader ignores the question. So every message says where its sender's
+log ends, and a word in doubt counts only after two seconds in which nobody has shown a longer log. That guards commits too.
+
+**A blank disk shows that nobody is left to wait for.** Taken strictly, "an empty disk counts in no quorum" stops three seats for good
+after a power cut with one replaced disk: two are in doubt, and the third cannot become sure without them. So when *every* seat agrees, a
+majority that is not blank is enough. With five seats, a loss then takes three bad disks. With three seats it takes two, as it does anyway.
+
+**A marker is known by its term as well as its index.** A deposed leader may have its own marker for a seat at the same index.
+
+**The note only ever makes a voter sure.** It could also show that a disk has gone back, which would make that disk blank. But then a
+folder that is copied back on purpose would start after a reboot and not before one.
+
+**Founding is a quorum of empty logs:** four of five after two seconds, or all seats. Two of three will not do, since a wiped disk and one
+that has never run would found a second log. Four wiped disks look new from inside, so the host must allow it too.
+
+**A log has an origin,** which is the random number in its first marker. Two logs have equal terms at equal indexes, so Raft would splice
+them. A voter with another origin is ignored, and keeps its files.
+
+**A vouched disk gives way to a longer log.** At first it simply counted as sure. A reviewer (a model) saw that an operator who vouches
+for two empty disks of three would have them outvote the survivor.
+
+**A voter that a leader contradicts stops,** and keeps its copy. That takes more bad disks than the rules survive.
+
+## The rest of the design
+
+| Choice | In the place of | Why |
+|---|---|---|
+| A trim is passed on in greetings | An entry | Full disks cannot commit an entry. A trim only grows, and only over committed records, so it needs no order |
+| Trimmed files are removed by a task of their own | The writer's queue | By reading: a trim of a thousand files would have stopped all voters at once, for a thousand syncs |
+| The leader seals each entry once | A format for the wire and one for the disk | One checksum covers it to the reader, and a peer's copy fits over a damaged one byte for byte |
+| A summary, saved each second | Reading the segments at a start | A start reads one second of the log. A damaged segment loses no promise, so its voter goes on voting |
+| Two summary files, overwritten in turn, with room to grow | A rename | A disk without a free byte can vote and trim. Without the spare room the tests found that it could not |
+| Segments of 8 MiB, read whole | An index | An old read is a scrub as well |
+| A bad last frame is a tear | Damage | A power cut tears all five, which would all be blank |
+| Repeats are known for the last 65,536 records | A table of writers in snapshots | A record is sent again for four seconds at most. If the leader cannot tell, the append fails |
+| A reader asks a second voter after 15 ms, and a third after 150 | Heartbeats | It also leaves a voter that is behind |
+| Voters tell each other where they reach a seat | Dialling the address in its marker | The reviewer saw that a copy of a folder would dial its original, and take its seats |
+| Seats stand in turn, 20 ms apart, after 150 ms | Random timeouts | No split votes. Terms without a leader double the wait, for slow disks |
+| A voter whose own ticks come late waits three times that much longer | A longer timeout | Failover stays quick on a sound machine |
+
+`proven_end` is one round trip to all voters: a leader, and a quorum by the rules that knows no later term. Otherwise it appends.
+`Config::admit` is where the leader decides on each record. Today it only keeps the disks' margin.
+
+## The simulation
+
+`src/tests` runs the real voter and client on one thread. Its disks have a cache: a power cut keeps any sectors that were not synced, and a
+failed sync forgets that it had any. A history is eight seconds of partitions, one-way cuts, lost and late messages, pauses, kills, power
+cuts, and slow, failing and full disks. One seat at a time has an old, empty or damaged disk, or a second machine. A quarter have three
+seats. Afterwards the log must take a record, and every disk must hold every acknowledged one, once, at its position.
+
+CAMPAIGN
+
+The random histories are evidence and no proof. In 200 of them, only 5 of the 20 planted bugs in
+[`log_bugs.rs`](../xtask/src/mutants/log_bugs.rs) showed. Scripted scenes catch all 20. Two scenes caught nothing at first: those for the
+thawed leader and for the stuck follower. The scene for repeated votes forges its two requests, since a voter now takes any later term from
+a greeting, which leaves that rule very little to do.
+
+The histories found no loss at any time. Three kinds of failure were the checker's own: it read a disk before a slow sync had ended, and
+it waited for damage to be mended in unused bytes of a summary, and in a file that had been trimmed.
+
+## Speed
+
+SPEED
+
+## The 48 bugs that any log can have
+
+The tests are in `crates/state/quorum/src/tests`. They cover the log's part of each bug. What a gateway, a backup or the collector does
+with the log's answer is tested where it was.
+
+| Bugs | Test |
+|---|---|
+| damaged-kafka-disk-stops-the-cluster, lost-first-segment-trims-every-replica, wrong-log-start-erases-every-replica, old-header-halts-the-local-log, missing-files-pass-for-a-trim | `after_a_full_stop_no_harm_to_any_one_file_loses_or_trims_anything` |
+| one-brokers-disk-erases-the-others | `after_a_full_stop_an_old_or_empty_disk_erases_no_other` |
+| damaged-segment-is-never-mended, damage-that-the-local-log-cannot-pass | `damage_in_one_segment_of_every_voter_is_found_and_mended` |
+| damage-behind-a-checkpoint | The same, and `a_record_with_no_sound_copy_stops_only_the_readers_of_its_segment` |
+| emptied-witness-stays-out, writes-into-a-replaced-file | `a_folder_that_is_emptied_or_put_back_under_a_running_voter_is_filled_again` |
+| one-failed-sync-stops-the-cluster | `a_failed_sync_is_not_trusted_and_stops_nothing` |
+| full-broker-disk-is-thrown-away | `a_full_follower_stops_nobody_and_keeps_its_log` |
+| one-full-coordinator-fills-the-others | `a_leader_whose_disk_alone_is_full_steps_aside` |
+| full-witnesses-never-make-room, idle-gateway-calls-itself-well | `full_disks_refuse_updates_but_take_small_records_until_a_trim_makes_room` |
+| returning-witness-fills-its-disk | `a_voter_that_returns_after_more_than_its_disk_holds_skips_what_was_trimmed` |
+| slow-controllers-elect-nobody | `voters_whose_disks_are_all_slow_elect_a_leader_and_keep_it` |
+| log-that-takes-no-writes-looks-well | `a_leader_that_cannot_commit_says_so_without_being_sent_a_record` |
+| stale-end-halts-a-leader, deposed-broker-halts-a-recovery, cut-off-gateway-gives-a-backup-without-acknowledged-writes, cut-off-gateway-refuses-a-reserved-id | `a_client_that_is_cut_off_with_a_deposed_leader_is_told_no_end`, `an_old_disk_does_not_help_a_deposed_leader` |
+| trimmed-records-return-with-a-stale-tail | `a_deposed_leaders_tail_never_returns_after_a_trim_and_a_restart` |
+| two-machines-with-one-brokers-id | `a_machine_that_has_lost_its_seat_elects_no_laggard` |
+| replaced-coordinator-brings-back-its-list | `an_empty_replacement_takes_a_seat_while_the_old_machine_runs` |
+| mistaken-replacement-evicts-a-live-broker, abandoned-coordinator-keeps-its-list | `a_live_machine_gets_its_seat_back_from_a_replacement_that_is_given_up` |
+| move-waits-for-a-lost-broker, replacement-is-lost-too | `every_machine_can_be_replaced_in_turn_though_replacements_are_lost_too` |
+| new-list-of-coordinators-stops-writes | `a_voter_with_a_wrong_list_of_seats_stops_nobody` |
+| wiped-coordinator-waits-for-the-third | `a_wiped_voter_waits_for_the_third`. It stays, for the same reason |
+| old-coordinator-draws-workers-away | `a_voter_with_another_clusters_log_neither_joins_nor_answers` |
+
+That is 33. **The other 15 are not ported,** because no voter can see them:
+
+- Eleven are of logs that go back on all disks at once: rolled-back-logs, short-rollback, young-write-vanishes,
+  last-moment-lost-while-the-store-is-out, late-anchor-is-passed-over, late-loss-halts-nothing, halt-on-a-loss-could-not-be-accepted,
+  supersteps-that-nobody-remembers, what-the-checks-of-the-logs-miss, backup-of-a-shortened-log-exits-0 and
+  backup-of-a-halted-cluster-lacks-acknowledged-updates. The witnesses and the store's anchor guard those.
+- Two are of old logs that go on after a rebuild: old-logs-acknowledge-just-after-a-rebuild and replaced-logs-acknowledge-again.
+- Two are of when to trim: copies-go-before-a-checkpoint-is-seen-whole and lost-replica-fills-the-witnesses.
+
+Whoever removes the witnesses must find each of them a new guard.
+
+## What it does not do
+
+- If every copy of a record is damaged, the rest of its segment cannot be read either. With one seat, that is any damage.
+- A summary or a log's end that cannot be read at all keeps its voter out until the folder is replaced.
+- With one seat, an old disk goes unnoticed. With three, two bad disks can lose a record.
+- A virtual machine that is put back with its memory is found out only by a peer that has heard its later self.
+- An old machine that reboots takes its seat back from its replacement. That loses nothing.
+- Records are not compressed, and nothing here has run on several machines.
