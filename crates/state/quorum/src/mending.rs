@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_host::RETRY_PAUSE;
 use tidewater_model::Position;
+use tidewater_model::format::Format;
 
 use crate::frame::{Frame, concatenate};
 use crate::group::Group;
@@ -17,6 +18,7 @@ use crate::wire::{ANSWER, Answer, Call, Request, cluster_tag};
 /// One pass over a log is followed by this many of the pauses between its segments.
 const PAUSES_BETWEEN_PASSES: u32 = 60;
 const FETCH_TIME: Duration = Duration::from_secs(2);
+const DAMAGE: Format = Format { name: "note of damaged segments", tag: *b"TWqd", version: 1 };
 
 impl Group {
     /// Some committed frames, from memory or the disk. `first` must be committed.
@@ -91,11 +93,16 @@ impl Group {
         }
     }
 
+    /// A mend whose sync failed looks done for as long as the system's cache has it. So a note tells the next process.
     pub async fn mend(&self) {
+        let note = format!("{}-damage", log_name(self.log));
+        let noted = self.disk.note(&note).and_then(|bytes| DAMAGE.decode::<Vec<Position>>(&bytes).ok());
+        self.damaged.lock().extend(noted.into_iter().flatten());
         self.find_missing().await;
         loop {
             let listener = self.found_damage.listen();
             let damaged = self.damaged.lock().clone();
+            self.disk.set_note(&note, &DAMAGE.encode(&damaged));
             if damaged.is_empty() {
                 listener.await;
                 continue;

@@ -127,9 +127,16 @@ impl Client {
         }
     }
 
-    /// The leader's own word, which may be a deposed one's.
+    /// The leader's own word, which may be a deposed one's. A node that reaches no voter at all is soon told so.
     async fn leaders_status(&self) -> Result<Status, LogError> {
-        self.in_time(async {
+        let is_cut_off = async {
+            self.voters.runtime.sleep(SUSPICION_TIME).await;
+            if self.survey().await.iter().any(Option::is_some) {
+                std::future::pending::<()>().await;
+            }
+            Err(LogError::Unavailable("none of its voters answers".into()))
+        };
+        let ask = async {
             loop {
                 let (leader, _) = self.voters.leader().await?;
                 let give_up = async {
@@ -145,8 +152,8 @@ impl Client {
                 }
                 self.voters.runtime.sleep(RESEND_PAUSE).await;
             }
-        })
-        .await
+        };
+        self.in_time(race(ask, is_cut_off)).await
     }
 
     /// The end of the log by one round trip to all voters, if a leader answers and enough sure ones know no later term.

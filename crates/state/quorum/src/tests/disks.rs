@@ -296,3 +296,23 @@ fn a_trim_of_many_segments_holds_up_no_append() {
     assert!(cluster.world.now() - began <= ms(40));
     cluster.until(|cluster| (0..3).all(|machine| cluster.disk(machine).names(".segment").len() <= 3));
 }
+
+#[test]
+fn a_mend_whose_sync_failed_is_done_again_by_the_next_process() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(30);
+    cluster.run(ms(1100));
+    cluster.kill(2);
+    let name = cluster.disk(2).names(".segment").remove(1);
+    cluster.disk(2).lose(&name);
+    cluster.start(2);
+    cluster.until(|cluster| cluster.status(2).problem.is_some_and(|problem| problem.contains("not yet mended")));
+    while cluster.disk(2).bytes_of(&name).is_none() {
+        cluster.run(ms(1) / 4);
+    }
+    cluster.disk(2).failing_syncs = 1;
+    cluster.run(ms(5));
+    assert!(cluster.is_harmed(2));
+    cluster.start(2);
+    cluster.assert_nothing_lost(1);
+}

@@ -219,3 +219,13 @@ fn garbage_and_impossible_messages_change_nothing() {
     cluster.assert_nothing_lost(1);
     assert_eq!(cluster.status(0).term, term);
 }
+
+#[test]
+fn a_client_that_reaches_no_voter_is_soon_told() {
+    let mut cluster = Cluster::new(3);
+    cluster.append("before");
+    cluster.split(&[CLIENTS]);
+    let began = cluster.world.now();
+    assert!(cluster.ask(|client| async move { client.end_hint().await }).is_err());
+    assert!(cluster.world.now() - began <= ms(1100));
+}
