@@ -42,6 +42,7 @@ folder that is copied back on purpose would start after a reboot and not before 
 
 **Founding is a quorum of empty logs:** four of five after two seconds, or all seats. Two of three will not do, since a wiped disk and one
 that has never run would found a second log. Four wiped disks look new from inside, so the host must allow it too.
+A voter that has had a log never founds another, even if its folder is emptied under it.
 
 **A log has an origin,** which is the random number in its first marker. Two logs have equal terms at equal indexes, so Raft would splice
 them. A voter with another origin is ignored, and keeps its files.
@@ -78,19 +79,50 @@ failed sync forgets that it had any. A history is eight seconds of partitions, o
 cuts, and slow, failing and full disks. One seat at a time has an old, empty or damaged disk, or a second machine. A quarter have three
 seats. Afterwards the log must take a record, and every disk must hold every acknowledged one, once, at its position.
 
-CAMPAIGN
+| Seeds 0 to 99,999 | Acknowledged records | Terms | Bad disks | Lost a record | Failed otherwise |
+|---|--:|--:|--:|--:|--:|
+| First run | 5.1M | 574,000 | 927,000 | 0 | 2 |
+
+The longest wait for progress after the faults was 7.4 s. A history takes 20 ms of one core, and CI runs 200.
+
+Both failures were one bug. A mend's sync failed, and the process was killed before it tried again. The next one read the segment from the
+system's cache, and found it sound. The list of damaged segments is now a note too.
 
 The random histories are evidence and no proof. In 200 of them, only 5 of the 20 planted bugs in
 [`log_bugs.rs`](../xtask/src/mutants/log_bugs.rs) showed. Scripted scenes catch all 20. Two scenes caught nothing at first: those for the
 thawed leader and for the stuck follower. The scene for repeated votes forges its two requests, since a voter now takes any later term from
 a greeting, which leaves that rule very little to do.
 
-The histories found no loss at any time. Three kinds of failure were the checker's own: it read a disk before a slow sync had ended, and
+Three earlier kinds of failure were the checker's own: it read a disk before a slow sync had ended, and
 it waited for damage to be mended in unused bytes of a summary, and in a file that had been trimmed.
 
 ## Speed
 
-SPEED
+`testing/logbench` runs five voters as processes, with one thread each, and no TLS. Eight writers send 37 bytes an update every 4 ms. Times
+count from when a record was due, and every record is read back. **The machine was busy:** eight cores, a load average of 20 to 70 on 32,
+and one disk for all five and for others' builds. Each cell has three runs, in ms.
+
+| Updates a second | p50 | p99 | Longest | Cores, all five |
+|---|---|---|---|---|
+| 200,000, on disk | 3.1, 3.4, 5.5 | 8.6, 8.8, **32** | 16, 16, 65 | 2.3 to 2.8 |
+| 2M, on disk | 3.9, 4.1, 4.6 | 25, 26, 26 | 40, 41, 51 | 2.8 to 3.0 |
+| 2M, in memory | 2.1, 2.1, 2.2 | 7.6, 8.8, 18 | 17, 21, 39 | 2.6 to 3.1 |
+
+Ten earlier runs at 200,000 on disk had a p99 of 4.3 to 8.8, but for one of 15. One at 2M on disk had 240.
+
+| Longest acknowledgement, at 200,000 on disk, one run each | Killed | Frozen for 2 s |
+|---|--:|--:|
+| The leader | 188 | 178 |
+| A follower | 20 | 15 |
+
+A wiped follower copied 210 to 260 MB and was sure again in 0.5 to 1.1 s, under 2M updates a second. With 12, 48 and 120 busy loops on
+the voters' three cores there was no election in 15 s each, though p99 reached 152 ms.
+
+**6M updates a second is too many.** One run with two threads a voter carried it, and three with one thread failed: the backlog grew until
+appends timed out. A client now refuses at once beyond 64 MiB that wait, as the other logs do. That run was not repeated.
+
+Not answering a mere notice of a commit saves a quarter of the messages. The cores went from 2.63 to 2.60, so it was taken out. A second
+thread for each voter took the median p99 from 6.5 to 5.0, for a tenth more CPU.
 
 ## The 48 bugs that any log can have
 
@@ -139,4 +171,5 @@ Whoever removes the witnesses must find each of them a new guard.
 - With one seat, an old disk goes unnoticed. With three, two bad disks can lose a record.
 - A virtual machine that is put back with its memory is found out only by a peer that has heard its later self.
 - An old machine that reboots takes its seat back from its replacement. That loses nothing.
+- The scrubber reads through the system's cache, so it finds damage only in what has left that.
 - Records are not compressed, and nothing here has run on several machines.

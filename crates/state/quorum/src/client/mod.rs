@@ -4,7 +4,7 @@ mod reader;
 mod voters;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,6 +33,8 @@ const SUSPICION_TIME: Duration = Duration::from_millis(50);
 /// A record is sent again after this long, in case it was lost.
 const RESEND_TIME: Duration = Duration::from_millis(1500);
 const RESEND_PAUSE: Duration = Duration::from_millis(5);
+/// Beyond this much that waits for an answer, appends are refused at once. Otherwise under too much load all would be late.
+const WAITING_BYTES_MAX: usize = 64 << 20;
 
 /// One of the two logs, as a [`Log`]. It has no tasks of its own, and calls nobody until it is used.
 ///
@@ -41,6 +43,7 @@ pub struct Client {
     voters: Arc<Voters>,
     writer: u64,
     appends: AtomicU64,
+    waiting_bytes: AtomicUsize,
     preferred: usize,
 }
 
@@ -57,7 +60,7 @@ impl Client {
         assert!(!seats.is_empty(), "a log has at least one seat");
         let preferred = below(mix(seed), seats.len());
         let voters = Arc::new(Voters::new(cluster_tag(cluster), seats, log, runtime, network));
-        Self { voters, writer: seed, appends: AtomicU64::new(0), preferred }
+        Self { voters, writer: seed, appends: AtomicU64::new(0), waiting_bytes: AtomicUsize::new(0), preferred }
     }
 
     /// Its readers ask this seat first. Otherwise clients spread over all.
@@ -176,11 +179,27 @@ impl Client {
     }
 }
 
+/// One append's part of a total, which it gives back however it ends.
+struct Waiting<'a> {
+    total: &'a AtomicUsize,
+    bytes: usize,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
 #[async_trait]
 impl Log for Client {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         if payload.len() > RECORD_BYTES_MAX {
             return Err(LogError::Untrustworthy(format!("a record of {} bytes is too long for it", payload.len())));
+        }
+        let waiting = Waiting { total: &self.waiting_bytes, bytes: payload.len() };
+        if waiting.total.fetch_add(waiting.bytes, Ordering::Relaxed) > WAITING_BYTES_MAX {
+            return Err(LogError::Unavailable("too much is waiting to be appended".into()));
         }
         self.in_time(self.send_until_committed(payload)).await
     }

@@ -67,7 +67,7 @@ fn a_record_whose_answer_was_lost_with_its_leader_is_not_appended_again() {
 }
 
 #[test]
-fn a_leader_without_a_quorum_holds_only_so_much() {
+fn a_leader_without_a_quorum_and_its_client_each_hold_only_so_much() {
     let mut cluster = Cluster::stopped(3, 1);
     cluster.machines.iter_mut().for_each(|machine| machine.config.segment_bytes = 1 << 20);
     let mut cluster = cluster.started();
@@ -75,9 +75,17 @@ fn a_leader_without_a_quorum_holds_only_so_much() {
     cluster.filter(|envelope| envelope.body.as_ref().is_none_or(|body| body.kind != Kind::Append));
     let record = Bytes::from(vec![7; RECORD_BYTES_MAX]);
     let client = cluster.client.clone();
-    drop(cluster.spawn(async move { join_all((0..40).map(|_| client.append(record.clone()))).await }));
+    let other = Arc::new(cluster.new_client(LOG));
+    for client in [client.clone(), other] {
+        let record = record.clone();
+        drop(cluster.spawn(async move { join_all((0..40).map(|_| client.append(record.clone()))).await }));
+    }
     cluster.run(ms(10));
     assert!((60 << 20..68 << 20).contains(&cluster.status(0).bytes), "{}", cluster.status(0).bytes);
+    assert!(matches!(client.append(record).now_or_never(), Some(Err(LogError::Unavailable(_)))));
+    cluster.heal();
+    cluster.run(ms(1000));
+    cluster.append("once they have been answered");
 }
 
 #[test]
