@@ -3,6 +3,9 @@
 //! The changes must lead, one neighbour at a time, from what a vertex saw when it was last computed to what it sees now.
 //! Edits of ties come first, with the neighbours' old values, and new values follow with the present weights.
 
+use std::ops::Range;
+
+use bytemuck::Zeroable;
 use tidewater_host::Mail;
 use tidewater_lanes::{Lane, Slot, Tie};
 use tidewater_model::Weights;
@@ -63,17 +66,18 @@ impl<P: Program> Part<P> {
             let mut record = self.records.open(slot);
             if values.of(other).is_created(other) {
                 // It comes with its notices. A hub that gets none has no margins, and so is due.
-                record.use_margins(1, |margin| margin);
+                record.use_all_margins(|margin| margin);
                 continue;
             }
             let (mine, theirs) = (own.row(slot), values.of(other).row(other));
-            for round in 1..rules.rounds + 1 {
-                let change = || {
-                    let value = theirs.get(round - 1);
-                    NeighbourChange { before: (before, value), after: (after, value) }
-                };
-                note_change(rules, (slot, round), (&mut record, mine), &mut self.amended, change);
+            let (rounds, amended) = ((slot, 1..rules.rounds + 1), &mut self.amended);
+            let with = |value| NeighbourChange { before: (before, value), after: (after, value) };
+            if P::HAS_FEW_VALUES && !mine.is_stored() && !theirs.is_stored() {
+                // Most edits are such, and the program's tests of the values are then settled when it is compiled.
+                note_change(rules, rounds, (&mut record, Row::ZEROS), amended, |_| with(Zeroable::zeroed()));
+                continue;
             }
+            note_change(rules, rounds, (&mut record, mine), amended, |round| with(theirs.get(round - 1)));
             if rules.has_loud_bits() && before == Weights::default() {
                 // A tie that went and has come back may have the bit from before, which does no harm.
                 let at = theirs.is_stored().then(|| lane.find_tie(slot, other)).flatten();
@@ -124,9 +128,9 @@ impl<P: Program> Part<P> {
             }
             if let Some(weights) = weights.filter(|_| !is_dense) {
                 let before = old.map_or((Weights::default(), new), |old| (weights, old));
-                let change = || NeighbourChange { before, after: (weights, new) };
+                let change = |_| NeighbourChange { before, after: (weights, new) };
                 let vertex = (&mut self.records.open(slot), values.row(slot));
-                note_change(rules, (slot, round + 1), vertex, &mut self.amended, change);
+                note_change(rules, (slot, round + 1..round + 2), vertex, &mut self.amended, change);
             }
         }
         Ok(())
@@ -137,7 +141,7 @@ impl<P: Program> Part<P> {
         for [far, now] in staged(&seen, 12) {
             far.into_iter().for_each(|&slot| self.records.fetch(slot));
             if let Some(&slot) = now {
-                self.records.open(slot).use_margins(1, |margin| rules.program.update_margin_for_counts(margin));
+                self.records.open(slot).use_all_margins(|margin| rules.program.update_margin_for_counts(margin));
             }
         }
     }
@@ -150,11 +154,12 @@ impl<P: Program> Part<P> {
         lane: &Lane,
     ) -> Result<(), EpochError> {
         let Some(handsets) = &mut self.handsets else { return Ok(()) };
+        let last_round = self.records.rounds();
         for (slot, &answer) in known_slots(lane, answers, |answer| answer.id)?.into_iter().zip(answers) {
             if handsets.store_notice(answer) && lane.exists(slot) {
                 let mut record = self.records.open(slot);
                 record.set_flag(SHARES, handsets.others(answer.id).next().is_some());
-                first_round.into_iter().for_each(|round| record.use_margins(round, |_| 0));
+                first_round.into_iter().for_each(|round| record.use_margins(round..last_round + 1, |_, _| 0));
             }
         }
         Ok(())
@@ -185,7 +190,7 @@ impl<P: Program> Part<P> {
         for (hub, round) in changed {
             self.tallies.settle(hub, round);
             if step.slice.is_none() {
-                self.records.open(hub).use_margin(round + 1, |_, _| 0);
+                self.records.open(hub).make_due(round + 1);
             }
         }
         Ok(())
@@ -208,34 +213,35 @@ impl<P: Program> Part<P> {
     }
 }
 
-/// Lets one change use up one round's margin. In the last round, the program may amend the outcome instead.
+/// Lets a change of one neighbour use up the margins of some rounds. In the last, the program may amend the outcome instead.
 #[inline(always)]
 fn note_change<P: Program>(
-    Rules { program, rounds, .. }: &Rules<P>,
-    (slot, round): (Slot, usize),
+    Rules { program, rounds: last, .. }: &Rules<P>,
+    (slot, rounds): (Slot, Range<usize>),
     (record, row): (&mut Record<P>, Row<P::Value>),
     amended: &mut Vec<(Slot, P::Outcome)>,
-    change: impl FnOnce() -> NeighbourChange<P::Value>,
+    change: impl Fn(usize) -> NeighbourChange<P::Value>,
 ) {
-    record.use_margin(
-        round,
+    record.use_margins(
+        rounds.start..rounds.end.min(*last),
         #[inline(always)]
-        |record, margin| {
-            if round < *rounds {
-                return program.update_margin(round, row.get(round), margin, change());
-            }
-            let (old, mut new) = (record.outcome(), record.outcome());
-            let left = program.update_outcome(&mut new, margin, change());
-            if left != 0 && !is_same(old, new) {
-                if !record.has(AMENDED) {
-                    record.set_flag(AMENDED, true);
-                    amended.push((slot, old));
-                }
-                record.set_outcome(new);
-            }
-            left
-        },
+        |round, margin| program.update_margin(round, row.get(round), margin, change(round)),
     );
+    if rounds.end > *last {
+        let (old, mut new) = (record.outcome(), record.outcome());
+        record.use_margins(
+            *last..*last + 1,
+            #[inline(always)]
+            |round, margin| program.update_outcome(&mut new, margin, change(round)),
+        );
+        if !is_same(old, new) {
+            if !record.has(AMENDED) {
+                record.set_flag(AMENDED, true);
+                amended.push((slot, old));
+            }
+            record.set_outcome(new);
+        }
+    }
 }
 
 /// Stores the new values of one lane's mirrors, and tells their neighbours, unless the next round is dense.

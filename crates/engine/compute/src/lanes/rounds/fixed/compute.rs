@@ -48,7 +48,7 @@ impl<P: Program> Part<P> {
                 if old.is_none_or(|old| !is_same(old, new)) {
                     changed.push(Changed { slot, old, new });
                     if !is_full_run {
-                        record.use_margin(round + 1, |_, _| 0);
+                        record.make_due(round + 1);
                     }
                 }
             });

@@ -76,7 +76,7 @@ impl Vertex for Own<'_> {
 
     #[inline]
     fn activity_digest(&self) -> Option<&ActivityDigest> {
-        self.digest.and_then(|(digests, number)| digests.get(number))
+        self.digest.and_then(|(digests, number)| digests.get(self.slot, number))
     }
 }
 

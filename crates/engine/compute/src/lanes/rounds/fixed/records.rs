@@ -1,6 +1,7 @@
 //! What only its owner keeps of a vertex: its margins, its outcome, and where the digest of its activity is.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 use tidewater_lanes::{Checked, Layout, Slot, Table, crc, ensure_parity, prefetch, prefetch_all};
@@ -93,7 +94,7 @@ impl<P: Program> Records<P> {
         }
     }
 
-    /// The number of a vertex's digest without a check, and so only for prefetching.
+    /// The number of a vertex's digest, without a check. [`Digests::get`] notices another's, and none is always right.
     #[inline(always)]
     pub(super) fn peek_digest(&self, slot: Slot) -> u32 {
         let first = self.words.get(self.layout.local(slot) * self.record_words);
@@ -148,28 +149,33 @@ impl<P: Program> Record<'_, P> {
         self.write(CHECK_BYTES, number.to_le());
     }
 
-    /// Lets a change use up a round's margin. `update` is asked only if some is left, and none makes the vertex due.
+    /// Lets a change use up the margins of some rounds. `update` is given each that has some left, and must return what is
+    /// left then. Nothing makes the vertex due.
     #[inline(always)]
-    pub(super) fn use_margin(&mut self, round: usize, update: impl FnOnce(&mut Self, Margin) -> Margin) {
-        let at = Records::<P>::ROUNDS_AT + 2 * (round - 1);
-        let [margin, is_due]: [u8; 2] = self.read(at);
-        if is_due == 0 {
-            let left = if margin == 0 { 0 } else { update(self, margin) };
-            if left == 0 {
-                self.write(at, [0_u8, 1]);
-                self.due[round - 1].push(self.slot);
-            } else if left != margin {
-                self.write(at, left);
+    pub(super) fn use_margins(&mut self, rounds: Range<usize>, mut update: impl FnMut(usize, Margin) -> Margin) {
+        let states = cast_slice_mut::<_, u8>(self.words)[Records::<P>::ROUNDS_AT..].as_chunks_mut().0;
+        let (states, due) = (&mut states[..rounds.end - 1], &mut self.due[..rounds.end - 1]);
+        for index in rounds.start - 1..rounds.end - 1 {
+            let [margin, is_due] = &mut states[index];
+            if *margin != 0 {
+                *margin = update(index + 1, *margin);
+            }
+            if *margin | *is_due == 0 {
+                *is_due = 1;
+                due[index].push(self.slot);
             }
         }
     }
 
-    /// The same for every round from this one on, with a change that is alike in all.
+    /// The same for every round, with a change that is alike in all.
     #[inline(always)]
-    pub(super) fn use_margins(&mut self, first_round: usize, update: impl Fn(Margin) -> Margin) {
-        for round in first_round..self.due.len() + 1 {
-            self.use_margin(round, |_, margin| update(margin));
-        }
+    pub(super) fn use_all_margins(&mut self, update: impl Fn(Margin) -> Margin) {
+        self.use_margins(1..self.due.len() + 1, |_, margin| update(margin));
+    }
+
+    #[inline(always)]
+    pub(super) fn make_due(&mut self, round: usize) {
+        self.use_margins(round..round + 1, |_, _| 0);
     }
 
     /// Gives a round its margin, and has the vertex no longer due in it.
@@ -211,11 +217,11 @@ struct Entry {
 }
 
 impl Digests {
-    /// The digest that a [record](Record::digest) names.
+    /// The digest that a slot's [record](Record::digest) names. Its CRC starts from the slot.
     #[inline(always)]
-    pub(super) fn get(&self, number: u32) -> Option<&ActivityDigest> {
+    pub(super) fn get(&self, slot: Slot, number: u32) -> Option<&ActivityDigest> {
         let Entry { digest, check } = &self.entries[(number as usize).checked_sub(1)?];
-        ensure_parity(crc(0, digest) == *check);
+        ensure_parity(crc(slot, digest) == *check);
         Some(digest)
     }
 
@@ -235,7 +241,7 @@ impl Digests {
             }
             return false;
         };
-        if self.get(number) == Some(&digest) {
+        if self.get(record.slot, number) == Some(&digest) {
             return true;
         }
         if number == 0 {
@@ -243,7 +249,7 @@ impl Digests {
             self.entries.grow(number as usize);
             record.set_digest(number);
         }
-        self.entries[number as usize - 1] = Entry { digest, check: crc(0, &digest) };
+        self.entries[number as usize - 1] = Entry { digest, check: crc(record.slot, &digest) };
         false
     }
 }
@@ -264,9 +270,9 @@ mod tests {
     fn a_vertex_is_due_once_in_each_round_whose_margin_is_used_up() {
         let mut records = records();
         [(1, 2), (2, 1)].into_iter().for_each(|(round, margin)| records.open(1).settle(round, margin));
-        records.open(1).use_margins(1, |margin| margin - 1);
+        records.open(1).use_all_margins(|margin| margin - 1);
         assert_eq!([1, 2, 3].map(|round| records.due_count(round)), [0, 1, 1]);
-        records.open(1).use_margins(1, |margin| margin - 1);
+        records.open(1).use_all_margins(|margin| margin - 1);
         assert_eq!([1, 2, 3].map(|round| records.take_due(round)), [[1]; 3]);
     }
 
@@ -277,7 +283,7 @@ mod tests {
             digests.replace(&mut records.open(0), Some([7; 48]));
             bits.iter().for_each(|&bit| flip(&mut records.words, bit));
             bits.iter().for_each(|&bit| flip(&mut digests.entries, bit + 8 * 20));
-            assert!(is_noticed(|| records.open(0).digest()) && is_noticed(|| digests.get(1).copied()));
+            assert!(is_noticed(|| records.open(0).digest()) && is_noticed(|| digests.get(0, 1).copied()));
         }
     }
 }

@@ -37,7 +37,7 @@ impl<P: Program> Part<P> {
         let vanished = changes.vanished.iter().filter(|&&slot| !values.is_created(slot));
         vanished.for_each(|&slot| self.remove(rules, slot, lane, values));
         for &slot in changes.created.iter().chain(&changes.remarked).filter(|&&slot| lane.exists(slot)) {
-            self.records.open(slot).use_margins(1, |_| 0);
+            self.records.open(slot).use_all_margins(|_| 0);
         }
         self.announce_edits(rules, &changes.ties, store, values, &mut sent);
         if self.handsets.is_some() {
@@ -105,12 +105,12 @@ impl<P: Program> Part<P> {
             let Some(&slot) = now.filter(|&&slot| lane.head(slot).check().is_owned() && lane.exists(slot)) else {
                 continue;
             };
-            let digest = if P::READS_ACTIVITY { self.records.open(slot).digest() } else { 0 };
+            let digest = self.records.peek_digest(slot);
             let new = rules.program.start(&Own::new::<P>(lane, slot, &self.digests, digest));
             let old = (!values.is_created(slot)).then(|| values.get(slot, 0));
             if old.is_none_or(|old| !is_same(old, new)) {
                 self.changed.push(Changed { slot, old, new });
-                self.records.open(slot).use_margin(1, |_, _| 0);
+                self.records.open(slot).make_due(1);
             }
         }
     }
@@ -180,7 +180,7 @@ impl<P: Program> Part<P> {
             let Some(&slot) = now.filter(|&&slot| lane.exists(slot)) else { continue };
             let mut record = self.records.open(slot);
             if !digest(rules, &mut self.digests, &mut record, slot, lane) {
-                record.use_margins(1, |margin| rules.program.update_margin_for_activity(margin));
+                record.use_all_margins(|margin| rules.program.update_margin_for_activity(margin));
                 seen(slot);
             }
         }

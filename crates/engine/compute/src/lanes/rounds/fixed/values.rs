@@ -29,6 +29,8 @@ pub(super) struct Values<P: Program> {
 pub(super) struct Row<'a, Value>(&'a [Cell<Value>]);
 
 impl<Value: Pod> Row<'_, Value> {
+    pub(super) const ZEROS: Self = Self(&[]);
+
     #[inline(always)]
     pub(super) fn get(self, round: usize) -> Value {
         self.0.get(round).map_or(Value::zeroed(), |cell| cell.get())
