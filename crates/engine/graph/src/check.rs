@@ -151,9 +151,21 @@ fn crc_by_instruction(seed: u32, bytes: &[u8]) -> Option<u32> {
     }
     let (words, rest) = bytes.as_chunks();
     let mut crc = u64::from(seed);
-    for word in words.iter().copied().map(u64::from_le_bytes) {
+    let mut add = |&word: &[u8; 8]| {
+        let word = u64::from_le_bytes(word);
         // SAFETY: the processor has the instruction, which touches only these two registers.
         unsafe { asm!("crc32 {}, {}", inout(reg) crc, in(reg) word, options(pure, nomem, nostack, preserves_flags)) };
+    };
+    // The compiler unrolls no loop with assembly in it, unless it knows the length.
+    let (fours, others) = words.as_chunks::<4>();
+    for [first, second, third, fourth] in fours {
+        add(first);
+        add(second);
+        add(third);
+        add(fourth);
+    }
+    for word in others {
+        add(word);
     }
     for &byte in rest {
         // SAFETY: as above.

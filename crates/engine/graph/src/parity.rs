@@ -76,7 +76,7 @@ impl<T: Pod, Parity: CheckBits> Checked<T, Parity> {
         data
     }
 
-    /// The data without a check, and so only for prefetching.
+    /// The data without a check, and so only for prefetching, or for a search whose result is checked.
     #[inline(always)]
     pub fn peek(self) -> T {
         self.data

@@ -1,14 +1,17 @@
-//! A [`PairTable`] behind a Bloom filter, since most vertices that look for shared handsets have none.
+//! A map from pairs of numbers, by their first, behind a Bloom filter, since most vertices that look for shared handsets have none.
 
 use bytemuck::Pod;
 use tidewater_graph::Checked;
-use tidewater_model::hash::mix;
+use tidewater_model::hash::{Map, mix};
 
-use super::pair_table::PairTable;
 use crate::limits::rounds_handsets_filtered_table::NUMBERS_PER_WORD_MAX;
+use crate::rounds::wire::Keyed;
+
+/// A second number, and the value of its pair.
+type Entry<Value> = Checked<Keyed<Value>, u32>;
 
 pub(super) struct FilteredTable<Value: Pod> {
-    table: PairTable<Value>,
+    table: Map<Checked<u64, u32>, Box<[Entry<Value>]>>,
     /// Each pair's first number has set two bits in one word. They stay until the filter is built again.
     words: Vec<Checked<u64>>,
     added: usize,
@@ -16,26 +19,39 @@ pub(super) struct FilteredTable<Value: Pod> {
 
 impl<Value: Pod> Default for FilteredTable<Value> {
     fn default() -> Self {
-        Self { table: PairTable::default(), words: vec![Checked::default()], added: 0 }
+        Self { table: Map::default(), words: vec![Checked::default()], added: 0 }
     }
 }
 
-impl<Value: Pod + PartialEq> FilteredTable<Value> {
-    /// See [`PairTable::with_first`].
+impl<Value: Pod> FilteredTable<Value> {
+    /// Those of the pairs that begin with `first`, in order.
     #[inline]
-    pub(super) fn with_first(&self, first: u64) -> impl Iterator<Item = (u64, Value)> {
+    pub(super) fn entries(&self, first: u64) -> &[Entry<Value>] {
         let (word, bits) = place(first, self.words.len());
         let may_have = self.words[word].get() & bits == bits;
-        if may_have { self.table.with_first(first).collect() } else { Vec::new() }.into_iter()
+        may_have.then(|| self.table.get(&Checked::new(first))).flatten().map_or(&[], |entries| entries)
+    }
+
+    /// Their second numbers and values.
+    pub(super) fn with_first(&self, first: u64) -> impl Iterator<Item = (u64, Value)> {
+        self.entries(first).iter().map(|entry| entry.get()).map(|Keyed { id, data }| (id, data))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = ((u64, u64), Value)> {
-        self.table.iter()
+        let firsts = self.table.keys().map(|first| first.get());
+        firsts.flat_map(|first| self.with_first(first).map(move |(second, value)| ((first, second), value)))
     }
 
-    /// See [`PairTable::replace`].
+    /// Gives a pair a value, or removes it. Returns the value that it had.
     pub(super) fn replace(&mut self, pair: (u64, u64), value: Option<Value>) -> Option<Value> {
-        let old = self.table.replace(pair, value);
+        let mut entries = self.table.remove(&Checked::new(pair.0)).unwrap_or_default().into_vec();
+        let place = entries.binary_search_by_key(&pair.1, |entry| entry.get().id);
+        let old = place.ok().map(|index| entries.remove(index).get().data);
+        let (Ok(index) | Err(index)) = place;
+        entries.splice(index..index, value.map(|data| Checked::new(Keyed { id: pair.1, data })));
+        if !entries.is_empty() {
+            self.table.insert(Checked::new(pair.0), entries.into());
+        }
         if old.is_none() && value.is_some() {
             add(&mut self.words, pair.0);
             self.added += 1;
@@ -47,9 +63,9 @@ impl<Value: Pod + PartialEq> FilteredTable<Value> {
     }
 
     fn rebuild(&mut self) {
-        self.added = self.iter().count();
+        self.added = self.table.len();
         self.words = vec![Checked::default(); 1 + 2 * self.added / NUMBERS_PER_WORD_MAX];
-        self.table.iter().for_each(|((first, _), _)| add(&mut self.words, first));
+        self.table.keys().for_each(|first| add(&mut self.words, first.get()));
     }
 }
 

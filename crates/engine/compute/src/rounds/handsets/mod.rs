@@ -108,7 +108,10 @@ impl FromIterator<Self> for HandsetUsers {
 }
 
 fn users_of(table: &PairTable<User>, handset: u64) -> Vec<(VertexId, User)> {
-    let users = Vec::from_iter(table.with_first(handset).take(HANDSET_USERS_MAX + 1));
+    unless_junk(table.with_first(handset).take(HANDSET_USERS_MAX + 1).collect())
+}
+
+fn unless_junk(users: Vec<(VertexId, User)>) -> Vec<(VertexId, User)> {
     if users.len() > HANDSET_USERS_MAX { Vec::new() } else { users }
 }
 
@@ -141,7 +144,13 @@ impl Handsets {
     /// What an owned vertex sees of each handset that it shares.
     #[inline]
     pub(crate) fn others(&self, id: VertexId) -> impl Iterator<Item = UserCounts> {
-        self.others.with_first(id).map(|(_, others)| others)
+        self.others_if(true, id)
+    }
+
+    /// The same without a lookup, for a caller that may know that there are none.
+    #[inline(always)]
+    pub(crate) fn others_if(&self, may_share: bool, id: VertexId) -> impl Iterator<Item = UserCounts> {
+        if may_share { self.others.entries(id) } else { &[] }.iter().map(|entry| entry.get().data)
     }
 
     /// Tells the homes how these uses stand now. One may have ended, and may be given more than once.
@@ -179,8 +188,13 @@ impl Handsets {
         let mut notices = SendBuffers::default();
         for uses in uses.chunk_by(|one, next| { one.handset } == { next.handset }) {
             let handset = uses[0].handset;
-            let before = with_others(users_of(&self.users, handset));
+            let before = Vec::from_iter(self.users.with_first(handset).take(HANDSET_USERS_MAX + 1));
             uses.iter().for_each(|&it| self.store_use(it));
+            // Most handsets have one user, who has nothing to be told.
+            if uses.iter().map(|it| it.id).chain(before.iter().map(|it| it.0)).all_equal() {
+                continue;
+            }
+            let before = with_others(unless_junk(before));
             let after = with_others(users_of(&self.users, handset));
             for change in before.merge_join_by(after, |old, new| old.0.cmp(&new.0)) {
                 let (id, owner, others) = match change {

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use tidewater_graph::Checked;
+use tidewater_graph::{Checked, ensure_parity};
 
 use crate::limits::rounds_handsets_pair_table::{PAGE_ENTRIES_MAX, PAGE_ENTRIES_MIN};
 use crate::rounds::wire::Keyed;
 
 type Pair = (u64, u64);
-type Bound = (Checked<u64>, Checked<u64>);
+type Bound = Checked<[u64; 2], u32>;
 
 #[derive(Clone, Copy)]
 struct Entry<Value: Pod> {
@@ -25,11 +25,14 @@ impl<Value: Pod> Entry<Value> {
     }
 }
 
-/// Pages of entries, each filed under a pair that none of its entries is below. A change replaces its whole page.
+/// Pages of entries, each filed under a pair that none of its entries is below. A page is copied only while it is shared.
 #[derive(Clone)]
 pub(super) struct PairTable<Value: Pod>(Arc<BTreeMap<Bound, Page<Value>>>);
 
-type Page<Value> = Arc<[Entry<Value>]>;
+type Page<Value> = Arc<Vec<Entry<Value>>>;
+
+/// A full page gets room for so many more entries.
+const GROWTH_ENTRIES: usize = 8;
 
 impl<Value: Pod> Default for PairTable<Value> {
     fn default() -> Self {
@@ -42,8 +45,7 @@ impl<Value: Pod + PartialEq> PairTable<Value> {
     #[inline]
     pub(super) fn with_first(&self, first: u64) -> impl Iterator<Item = (u64, Value)> {
         let earliest = self.0.range(..=bound((first, 0))).next_back();
-        let earliest =
-            earliest.map_or(&[][..], |(_, page)| &page[page.partition_point(|entry| entry.first.get() < first)..]);
+        let earliest = earliest.map_or(&[][..], |(_, page)| &page[position(page, (first, 0))..]);
         // The later pages are looked up only if the earliest ends before the pairs do.
         let later = std::iter::once_with(move || self.0.range(bound((first, 1))..).flat_map(|(_, page)| &page[..]));
         let entries = earliest.iter().chain(later.flatten()).take_while(move |entry| entry.first.get() == first);
@@ -56,39 +58,62 @@ impl<Value: Pod + PartialEq> PairTable<Value> {
 
     /// Gives a pair a value, or removes it. Returns the value that it had.
     pub(super) fn replace(&mut self, pair: Pair, value: Option<Value>) -> Option<Value> {
-        let found = self.0.range(..=bound(pair)).next_back();
-        let (start, page) = found.map_or((bound((0, 0)), &[][..]), |(&start, page)| (start, page));
-        let place = page.binary_search_by_key(&pair, Entry::pair);
-        let old = place.ok().map(|index| page[index].second.get().data);
-        if old != value {
-            let (Ok(index) | Err(index)) = place;
-            let entry = |data| Entry { first: Checked::new(pair.0), second: Checked::new(Keyed { id: pair.1, data }) };
-            let rest = &page[index + usize::from(place.is_ok())..];
-            self.replace_page(start, [&page[..index], value.map(entry).as_slice(), rest].concat());
+        let pages = Arc::make_mut(&mut self.0);
+        let Some((&start, page)) = pages.range_mut(..=bound(pair)).next_back() else {
+            pages.insert(bound((0, 0)), Page::default());
+            return self.replace(pair, value);
+        };
+        let index = position(page, pair);
+        let old = page.get(index).filter(|entry| entry.pair() == pair).map(|entry| entry.second.get().data);
+        if old == value {
+            return old;
+        }
+        let entries = Arc::make_mut(page);
+        if entries.len() == entries.capacity() {
+            entries.reserve_exact(GROWTH_ENTRIES);
+        }
+        let entry = |data| Entry { first: Checked::new(pair.0), second: Checked::new(Keyed { id: pair.1, data }) };
+        entries.splice(index..index + usize::from(old.is_some()), value.map(entry));
+        if entries.capacity() > entries.len() + 2 * GROWTH_ENTRIES {
+            entries.shrink_to_fit();
+        }
+        if !(PAGE_ENTRIES_MIN..=PAGE_ENTRIES_MAX).contains(&entries.len()) {
+            rebalance(pages, start);
         }
         old
     }
+}
 
-    fn replace_page(&mut self, mut start: Bound, mut entries: Vec<Entry<Value>>) {
-        let pages = Arc::make_mut(&mut self.0);
-        if entries.len() < PAGE_ENTRIES_MIN
-            && let Some((&earlier_start, earlier)) = pages.range(..start).next_back()
-        {
-            entries.splice(..0, earlier.iter().copied());
-            pages.remove(&start);
-            start = earlier_start;
-        }
-        if entries.len() > PAGE_ENTRIES_MAX {
-            let upper = entries.split_off(entries.len() / 2);
-            pages.insert(bound(upper[0].pair()), upper.into());
-        }
-        pages.insert(start, entries.into());
+/// Merges a small page into the one before it, and splits a large one.
+fn rebalance<Value: Pod>(pages: &mut BTreeMap<Bound, Page<Value>>, mut start: Bound) {
+    let mut entries = pages.remove(&start).map(Arc::unwrap_or_clone).unwrap_or_default();
+    if entries.len() < PAGE_ENTRIES_MIN
+        && let Some((&earlier_start, earlier)) = pages.range(..start).next_back()
+    {
+        entries.splice(..0, earlier.iter().copied());
+        start = earlier_start;
     }
+    if entries.len() > PAGE_ENTRIES_MAX {
+        let upper = entries.split_off(entries.len() / 2);
+        pages.insert(bound(upper[0].pair()), upper.into());
+    }
+    entries.shrink_to_fit();
+    pages.insert(start, entries.into());
+}
+
+/// Where a pair is in a page, or would be. The search checks nothing, since the entries on both sides of the place show
+/// whether it is the right one.
+#[inline]
+fn position<Value: Pod>(page: &[Entry<Value>], pair: Pair) -> usize {
+    let index = page.partition_point(|entry| (entry.first.peek(), entry.second.peek().id) < pair);
+    let is_after_earlier = index.checked_sub(1).is_none_or(|earlier| page[earlier].pair() < pair);
+    ensure_parity(is_after_earlier && page.get(index).is_none_or(|entry| entry.pair() >= pair));
+    index
 }
 
 #[inline]
 fn bound((first, second): Pair) -> Bound {
-    (Checked::new(first), Checked::new(second))
+    Checked::new([first, second])
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewater_lanes::{Eight, Lane, Slot, Store};
+use tidewater_lanes::{Eight, Lane, Slot, Store, Tie, Ties, prefetch};
 use tidewater_model::VertexId;
 use tidewater_programs::{Hubs, Program, Row, Totals, is_same};
 
@@ -10,7 +10,7 @@ use super::context::{Context, Inputs, Own};
 use super::messages::Sent;
 use super::records::{AMENDED, Digests, Record, Records, SHARES};
 use super::scatter::Changed;
-use super::values::AllValues;
+use super::values::{self, AllValues, value_of};
 use super::{Part, Rules, existing};
 use crate::lanes::rounds::Step;
 use crate::lanes::rounds::phases::{CheckedHeads, staged};
@@ -19,6 +19,8 @@ use crate::rounds::wire::Keyed;
 
 /// How many vertices lie between two stages of prefetching.
 const DISTANCE: usize = 3;
+/// Where the loud neighbours of so many vertices end is remembered, which is more than are between the stages.
+const ENDS: usize = (2 * DISTANCE + 2).next_power_of_two();
 /// More of one vertex's neighbours would push the first ones out of the cache.
 const PREFETCHED_NEIGHBOURS_MAX: usize = 256;
 
@@ -90,12 +92,11 @@ fn for_each_vertex<P: Program>(
 ) {
     let Inputs { rules, store, values, previous, .. } = *inputs;
     let Some(own) = slots.first().map(|&slot| values.of(slot)) else { return };
-    let scans = |slot| rules.reads_neighbours(lane.head(slot).place());
+    let distance = DISTANCE.min(slots.len());
+    let ties_of = |slot| if rules.reads_neighbours(lane.head(slot).place()) { Some(lane.ties(slot)) } else { None };
     // For a program with few values: the neighbours that are not quiet, and where those of each vertex end.
-    let (mut found, mut ends, mut loud) = (Vec::<(u32, Slot)>::new(), vec![0], Vec::new());
-    let (mut fetched, mut computed) = (0, 0);
-    ends.reserve(if P::HAS_FEW_VALUES { slots.len() } else { 0 });
-    for [first, second, third, fourth, now] in staged(slots, DISTANCE) {
+    let (mut found, mut ends, mut loud) = (Vec::<Loud<P::Value>>::new(), [0; ENDS], Vec::new());
+    for (step, [first, second, third, fourth, now]) in staged(slots, distance).enumerate() {
         if let Some(&slot) = first {
             lane.fetch_head(slot);
             records.fetch(slot);
@@ -106,28 +107,15 @@ fn for_each_vertex<P: Program>(
             digests.fetch(records.peek_digest(slot));
             own.fetch_row(slot);
         }
-        if let Some(&slot) = third {
-            let others = if scans(slot) { lane.ties(slot).others() } else { &[] };
-            let near = &others[..others.len().min(PREFETCHED_NEIGHBOURS_MAX)];
+        if let Some(&slot) = third
+            && let Some(ties) = ties_of(slot)
+        {
+            let near = &ties.others()[..ties.len().min(PREFETCHED_NEIGHBOURS_MAX)];
             if P::HAS_FEW_VALUES {
-                let start = found.len();
-                if !rules.has_loud_bits() {
-                    found.extend((0..).zip(others.iter().copied()));
-                } else if !others.is_empty() {
-                    lane.visit_eights(
-                        slot,
-                        #[inline(always)]
-                        |first, Eight { mut loud, .. }| {
-                            while loud != 0 {
-                                let at = first + loud.trailing_zeros() as usize;
-                                found.push((at as u32, others[at]));
-                                loud &= loud - 1;
-                            }
-                        },
-                    );
-                }
-                found[start..].iter().for_each(|&(_, other)| values.of(other).fetch_number(other));
-                ends.push(found.len());
+                find_loud(rules, (lane, slot), ties, |tie| {
+                    values.of(tie.other).fetch_number(tie.other);
+                    found.push(Loud { tie, cell: None });
+                });
             } else if P::HUBS != Hubs::IgnoredAbove(0) {
                 near.iter().for_each(|&other| values.of(other).fetch_value(other, previous));
             }
@@ -135,32 +123,31 @@ fn for_each_vertex<P: Program>(
                 near.iter().for_each(|&other| store.lane(other).fetch_head(other));
             }
         }
+        ends[step % ENDS] = found.len();
+        let found_at =
+            |behind: usize| ends[step.wrapping_sub(behind + 1) % ENDS]..ends[step.wrapping_sub(behind) % ENDS];
         if P::HAS_FEW_VALUES && fourth.is_some() {
-            let others = &found[ends[fetched]..ends[fetched + 1]];
-            others.iter().for_each(|&(_, other)| values.of(other).fetch_value(other, previous));
-            fetched += 1;
+            for Loud { tie, cell } in &mut found[found_at(distance)] {
+                *cell = values.of(tie.other).cell(tie.other, previous);
+                cell.iter().for_each(|&cell| prefetch(cell));
+            }
         }
 
         let Some(&slot) = now else { continue };
-        let mut record = records.open(slot);
-        computed += 1;
+        let (mut record, ties) = (records.open(slot), ties_of(slot));
+        if ties.is_some() {
+            lane.check(slot)
+        } else {
+            _ = lane.head(slot).check()
+        }
         if !lane.exists(slot) {
-            lane.head(slot).check();
             record.settle(previous + 1, 0);
             continue;
         }
-        let ties = scans(slot).then(|| lane.ties(slot));
-        if ties.is_none() {
-            lane.head(slot).check();
-        }
-        if let Some(ties) = ties {
-            lane.check(slot);
-            if P::HAS_FEW_VALUES {
-                loud.clear();
-                loud.extend(found[ends[computed - 1]..ends[computed]].iter().map(|&(at, other)| {
-                    let tie = ties.get(at as usize);
-                    (lane.weights(slot, tie), values.get(other, previous), tie.common())
-                }));
+        if P::HAS_FEW_VALUES {
+            loud.clear();
+            for &Loud { tie, cell } in &found[found_at(2 * distance)] {
+                loud.push((lane.weights(slot, tie), value_of(cell), tie.common()));
             }
         }
         let vertex = Context {
@@ -175,6 +162,30 @@ fn for_each_vertex<P: Program>(
         compute(&vertex, &mut record);
         record.settle(previous + 1, vertex.margin.get());
     }
+}
+
+/// A neighbour whose value has to be looked up.
+struct Loud<'a, Value> {
+    tie: Tie,
+    cell: Option<&'a values::Cell<Value>>,
+}
+
+/// Gives `visit` the ties that [`Lane::visit_eights`] leaves out, or all if the program does not keep the loud bits.
+#[inline(always)]
+fn find_loud<P: Program>(rules: &Rules<P>, (lane, slot): (&Lane, Slot), ties: Ties, mut visit: impl FnMut(Tie)) {
+    if !rules.has_loud_bits() {
+        return ties.iter().for_each(visit);
+    }
+    lane.visit_eights(
+        slot,
+        #[inline(always)]
+        |first, Eight { mut loud, .. }| {
+            while loud != 0 {
+                visit(ties.get(first + loud.trailing_zeros() as usize));
+                loud &= loud - 1;
+            }
+        },
+    );
 }
 
 /// Sends an outcome that has changed to its group's home, or writes its row if it has no group.

@@ -255,8 +255,9 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
             broken_rule("a program that reads shared handsets must say so in `reads_shared_handsets`");
         };
         let is_last_round = self.inputs.previous + 1 == self.inputs.rules.rounds;
-        let all = self.shares_handsets.then(|| handsets.others(self.id())).into_iter().flatten();
-        all.map(move |others| if is_last_round { others } else { UserCounts { suspects: 0, ..others } })
+        handsets
+            .others_if(self.shares_handsets, self.id())
+            .map(move |others| if is_last_round { others } else { UserCounts { suspects: 0, ..others } })
     }
 
     fn votes(&self) -> impl Iterator<Item = Vote> {

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
-use tidewater_lanes::{Checked, Layout, Slot, Table, crc, ensure_parity, prefetch, prefetch_all};
+use tidewater_lanes::{Checked, Layout, Slot, Table, crc, ensure_parity, fetch, fetch_bytes, prefetch};
 use tidewater_programs::{ActivityDigest, Margin, Program};
 
 /// A record for each slot of one lane. Its length depends on the number of rounds, and it is 32 bytes for both scores.
@@ -63,11 +63,13 @@ impl<P: Program> Records<P> {
     #[inline(always)]
     pub(super) fn open(&mut self, slot: Slot) -> Record<'_, P> {
         let start = self.layout.local(slot) * self.record_words;
-        let words = &mut self.words[start..start + self.record_words];
+        let words = &mut self.words[start..][..self.record_words];
+        // This one test stands for those of all fields before the rounds.
+        assert!(words.len() * size_of::<u64>() > Self::ROUNDS_AT);
         let check = u64::from_le(words[0]) as u32;
         words[0] ^= u64::from(check).to_le();
         ensure_parity(crc_of(words) == check);
-        Record { slot, words, due: &mut self.due[..self.rounds], program: PhantomData }
+        Record { slot, words, due: &mut self.due, program: PhantomData }
     }
 
     /// The vertices that are due in a round. Each must then be [settled](Record::settle).
@@ -88,26 +90,31 @@ impl<P: Program> Records<P> {
     #[inline(always)]
     pub(super) fn fetch(&self, slot: Slot) {
         let start = self.layout.local(slot) * self.record_words;
-        match self.words.get(start..start + self.record_words) {
-            Some([first, _, _, _]) => prefetch(first),
-            words => words.into_iter().for_each(prefetch_all),
-        }
+        let first = self.words.as_ptr().wrapping_add(start);
+        if self.record_words == 4 { fetch(first) } else { fetch_bytes(first, self.record_words * size_of::<u64>()) }
     }
 
     /// The number of a vertex's digest, without a check. [`Digests::get`] notices another's, and none is always right.
     #[inline(always)]
     pub(super) fn peek_digest(&self, slot: Slot) -> u32 {
-        let first = self.words.get(self.layout.local(slot) * self.record_words);
-        first.filter(|_| P::READS_ACTIVITY).map_or(0, |&word| (u64::from_le(word) >> 32) as u32)
+        if P::READS_ACTIVITY {
+            (u64::from_le(self.words[self.layout.local(slot) * self.record_words]) >> 32) as u32
+        } else {
+            0
+        }
     }
 }
 
 #[inline(always)]
 fn crc_of(words: &[u64]) -> u32 {
+    #[inline(never)]
+    fn crc_of_any(words: &[u64]) -> u32 {
+        crc(0, cast_slice(words))
+    }
     // The usual length has its loop unrolled.
     match <&[u64; 4]>::try_from(words) {
         Ok(words) => crc(0, bytes_of(words)),
-        Err(_) => crc(0, cast_slice(words)),
+        Err(_) => crc_of_any(words),
     }
 }
 
@@ -198,7 +205,8 @@ impl<P: Program> Record<'_, P> {
 impl<P: Program> Drop for Record<'_, P> {
     #[inline(always)]
     fn drop(&mut self) {
-        self.words[0] |= u64::from(crc_of(self.words)).to_le();
+        let check = crc_of(self.words);
+        self.words.first_mut().into_iter().for_each(|first| *first |= u64::from(check).to_le());
     }
 }
 

@@ -2,10 +2,15 @@
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::SlotSet;
-use tidewater_lanes::{Checked, Layout, Slot, Table, prefetch, prefetch_all};
+use tidewater_lanes::{Checked, Layout, Slot, Table, fetch, fetch_bytes};
 use tidewater_programs::{Program, is_same};
 
-type Cell<Value> = Checked<Value, u32>;
+pub(super) type Cell<Value> = Checked<Value, u32>;
+
+#[inline(always)]
+pub(super) fn value_of<Value: Pod>(cell: Option<&Cell<Value>>) -> Value {
+    if let Some(cell) = cell { cell.get() } else { Value::zeroed() }
+}
 
 /// A *row* has one slot's values, from the start to the last round but one. They lie together, since an edit of a tie
 /// reads them all.
@@ -33,7 +38,7 @@ impl<Value: Pod> Row<'_, Value> {
 
     #[inline(always)]
     pub(super) fn get(self, round: usize) -> Value {
-        self.0.get(round).map_or(Value::zeroed(), |cell| cell.get())
+        value_of(self.0.get(round))
     }
 
     #[inline(always)]
@@ -79,12 +84,19 @@ impl<P: Program> Values<P> {
 
     #[inline(always)]
     pub(super) fn row(&self, slot: Slot) -> Row<'_, P::Value> {
-        Row(self.start(slot).map_or(&[], |start| &self.cells[start..start + self.rounds]))
+        let Some(start) = self.start(slot) else { return Row::ZEROS };
+        Row(&self.cells[start..start + self.rounds])
     }
 
     #[inline(always)]
     pub(super) fn get(&self, slot: Slot, round: usize) -> P::Value {
-        self.start(slot).map_or(Zeroable::zeroed(), |start| self.cells[start + round].get())
+        value_of(self.cell(slot, round))
+    }
+
+    /// Where a value is, unless it is a zero that is not stored.
+    #[inline(always)]
+    pub(super) fn cell(&self, slot: Slot, round: usize) -> Option<&Cell<P::Value>> {
+        Some(&self.cells[self.start(slot)? + round])
     }
 
     /// Returns whether the slot is loud now, if that has changed.
@@ -139,21 +151,25 @@ impl<P: Program> Values<P> {
     #[inline(always)]
     pub(super) fn fetch_number(&self, slot: Slot) {
         if P::HAS_FEW_VALUES {
-            self.numbers.get(self.layout.local(slot)).into_iter().for_each(prefetch);
+            fetch(self.numbers.as_ptr().wrapping_add(self.layout.local(slot)));
         }
     }
 
     #[inline(always)]
     pub(super) fn fetch_row(&self, slot: Slot) {
-        self.guess(slot)
-            .and_then(|start| self.cells.get(start..start + self.rounds))
-            .into_iter()
-            .for_each(prefetch_all);
+        if let Some(start) = self.guess(slot) {
+            fetch_bytes(self.cells.as_ptr().wrapping_add(start), self.rounds * size_of::<Cell<P::Value>>());
+        }
     }
 
     #[inline(always)]
     pub(super) fn fetch_value(&self, slot: Slot, round: usize) {
-        self.guess(slot).and_then(|start| self.cells.get(start + round)).into_iter().for_each(prefetch);
+        if let Some(start) = self.guess(slot) {
+            let cell = self.cells.as_ptr().wrapping_add(start + round);
+            // It may lie across two lines.
+            fetch(cell);
+            fetch(cell.wrapping_add(1).cast::<u8>().wrapping_sub(1));
+        }
     }
 
     #[inline(always)]
@@ -164,7 +180,7 @@ impl<P: Program> Values<P> {
         }
         let number = self.numbers[local];
         // Zeros have a check of zero, so most slots need no other test.
-        (!is_zero(number)).then(|| (number.get() as usize - 1) * self.rounds)
+        if is_zero(number) { None } else { Some((number.get() as usize - 1) * self.rounds) }
     }
 
     /// The same without a check.
