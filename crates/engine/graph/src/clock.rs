@@ -18,6 +18,7 @@ pub enum TimedWeight {
 }
 
 impl Default for TimedWeight {
+    #[inline]
     fn default() -> Self {
         Self::Total { weight: 0, minute: 0 }
     }

@@ -140,15 +140,26 @@ impl Counts {
     /// Replaces an edge pair. Nearly always only one of its edges has changed, and the other is not hashed.
     #[inline]
     pub fn replace_edges(&mut self, id: VertexId, other: VertexId, [before, after]: [EdgePair; 2], is_cut: bool) {
-        let has_made_changed = before.made != after.made;
-        for (sign, edges) in [(Sign::REMOVE, before), (Sign::ADD, after)] {
-            if has_made_changed {
-                self.count_edges(sign, id, other, EdgePair { received: 0, ..edges }, is_cut);
-            }
-            if before.received != after.received {
-                self.count_edges(sign, id, other, EdgePair { made: TimedWeight::default(), ..edges }, is_cut);
-            }
+        if before.made != after.made {
+            self.replace_made([id, other], [before, after].map(|edges| (edges.made.weight(), edges.made)), is_cut);
         }
+        if before.received != after.received {
+            self.replace_received([other, id], [before.received, after.received]);
+        }
+    }
+
+    /// Replaces the calls of an edge at its caller. They come with their weight.
+    #[inline(always)]
+    pub fn replace_made(&mut self, ends: [VertexId; 2], [before, after]: [(u32, TimedWeight); 2], is_cut: bool) {
+        self.count_made(Sign::REMOVE, ends, before, is_cut);
+        self.count_made(Sign::ADD, ends, after, is_cut);
+    }
+
+    /// Replaces its weight at its callee.
+    #[inline(always)]
+    pub fn replace_received(&mut self, ends: [VertexId; 2], [before, after]: [u32; 2]) {
+        self.count_received(Sign::REMOVE, ends, before);
+        self.count_received(Sign::ADD, ends, after);
     }
 
     /// Counts a note and activity.
@@ -163,19 +174,28 @@ impl Counts {
     /// Counts one end of an edge pair.
     #[inline(always)]
     pub fn count_edges(&mut self, sign: Sign, id: VertexId, other: VertexId, edges: EdgePair, is_cut: bool) {
-        let weights = edges.weights();
-        if weights.made > 0 {
+        self.count_made(sign, [id, other], (edges.made.weight(), edges.made), is_cut);
+        self.count_received(sign, [other, id], edges.received);
+    }
+
+    #[inline(always)]
+    fn count_made(&mut self, sign: Sign, [src, dst]: [VertexId; 2], (weight, made): (u32, TimedWeight), is_cut: bool) {
+        if weight > 0 {
             sign.apply(&mut self.edges_out, 1);
             sign.apply(&mut self.total, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());
-            let checksum = edge_checksum(id, other, weights.made);
+            let checksum = edge_checksum(src, dst, weight);
             sign.apply(&mut self.checksum_out, checksum);
-            sign.apply(&mut self.checksum_times, mix(checksum ^ fold_times(edges.made)));
+            sign.apply(&mut self.checksum_times, mix(checksum ^ fold_times(made)));
         }
-        if weights.received > 0 {
+    }
+
+    #[inline(always)]
+    fn count_received(&mut self, sign: Sign, [src, dst]: [VertexId; 2], weight: u32) {
+        if weight > 0 {
             sign.apply(&mut self.edges_in, 1);
             sign.apply(&mut self.total, 1);
-            sign.apply(&mut self.checksum_in, edge_checksum(other, id, weights.received));
+            sign.apply(&mut self.checksum_in, edge_checksum(src, dst, weight));
         }
     }
 }
@@ -191,7 +211,7 @@ impl std::ops::Add for Counts {
 }
 
 /// When an edge's calls were made, in one word, which changes if any one count does.
-#[inline]
+#[inline(always)]
 fn fold_times(made: TimedWeight) -> u64 {
     const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
     match made {

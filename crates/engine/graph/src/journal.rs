@@ -2,10 +2,13 @@
 //!
 //! Entries state outcomes, not causes, so replaying them needs no window, no sequencer and no other worker.
 
+mod buffer;
+
 use serde::{Deserialize, Serialize};
 use tidewater_model::Mark;
 use tidewater_model::format::{append, take};
 
+pub use self::buffer::EntryBuffer;
 use crate::activities::{ActivityPatch, StoredActivity};
 use crate::parts::Parts;
 use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, VertexRef};

@@ -44,7 +44,7 @@ pub use clock::{Clock, MINUTE, TimedWeight};
 pub use counts::{Counts, Sign, activity_checksum, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};
 pub use index::{CheckedIndex, IdIndex};
-pub use journal::{Entry, Journal};
+pub use journal::{Entry, EntryBuffer, Journal};
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use note_counts::NoteCounts;
 pub use pages::Pages;

@@ -17,6 +17,7 @@ impl Place {
     pub const WORKERS_MAX: usize = 1 << 15;
 
     /// A place.
+    #[inline]
     pub fn new(owner: Rank, is_hub: bool) -> Self {
         assert!(owner < Self::WORKERS_MAX);
         Self((owner as u16) << 1 | u16::from(is_hub))
@@ -35,11 +36,13 @@ impl Place {
     }
 
     /// As it is stored.
+    #[inline]
     pub fn to_bits(self) -> u16 {
         self.0
     }
 
     /// The inverse of [`Place::to_bits`].
+    #[inline]
     pub fn from_bits(bits: u16) -> Self {
         Self(bits)
     }

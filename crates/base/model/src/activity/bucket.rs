@@ -49,9 +49,40 @@ impl Bucket {
 
     #[inline]
     pub(super) fn add(&mut self, call: CallRecord) {
-        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add(amount);
-        let hour = &mut self.records_by_hour[call.time as usize / 3600 % HOURS];
+        let hour = &mut self.records_by_hour[hour_of(call)];
         *hour = hour.saturating_add(1);
+        self.add_to_sums(call);
+    }
+
+    /// Packs a packed bucket with one more call, and decodes no hour for that. `None`, with nothing written, if the day
+    /// has many records.
+    #[inline]
+    pub(super) fn repack_with(old: &[u8], call: CallRecord, bytes: &mut Vec<u8>) -> Option<()> {
+        let word = if old.is_empty() { (1 << HOURS) - 1 } else { first_word(old)? };
+        let without_ones = |word: u64, count| (0..count).fold(word, |word, _| word & word.wrapping_sub(1));
+        let from_hour = without_ones(word, hour_of(call));
+        let [at, last] = [from_hour, without_ones(from_hour, HOURS - 1 - hour_of(call))].map(u64::trailing_zeros);
+        if last + 2 >= u64::BITS {
+            return None;
+        }
+        let unary = word & !(u64::MAX << at) | (word & !(u64::MAX << (last + 1))) >> at << (at + 1);
+        // A bit is left wherever as many zeros begin as an hour that is clipped has.
+        const { assert!(1 + 1 + 2 + 4 + 4 == UNARY_MAX) };
+        if [1, 2, 4, 4].into_iter().fold(!(unary | u64::MAX << (last + 2)), |zeros, step| zeros & zeros >> step) != 0 {
+            return None;
+        }
+        let mut sums = Self::with_sums([0; HOURS], old.get((last + 1).div_ceil(8) as usize..).unwrap_or_default());
+        sums.add_to_sums(call);
+        let end = bytes.len() + (last + 2).div_ceil(8) as usize;
+        bytes.extend_from_slice(&unary.to_le_bytes());
+        bytes.truncate(end);
+        sums.pack_sums(bytes);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn add_to_sums(&mut self, call: CallRecord) {
+        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add(amount);
         if call.fields.kind == CallKind::Sms {
             return add(&mut self.texts, 1);
         }
@@ -79,6 +110,11 @@ impl Bucket {
         for rest in self.records_by_hour.iter().filter_map(|count| count.checked_sub(UNARY_MAX)) {
             varint::put(bytes, rest.into());
         }
+        self.pack_sums(bytes);
+    }
+
+    #[inline(always)]
+    fn pack_sums(&self, bytes: &mut Vec<u8>) {
         bytes.push((self.texts.min(NIBBLE_MAX) << 4 | self.unanswered.min(NIBBLE_MAX)) as u8);
         for rest in [self.texts, self.unanswered].into_iter().filter_map(|count| count.checked_sub(NIBBLE_MAX)) {
             varint::put(bytes, rest);
@@ -110,9 +146,7 @@ impl Bucket {
     /// far fewer records than hours. `None`, with nothing visited, if the day may have many.
     #[inline(always)]
     pub(super) fn unpack_few(bytes: &[u8], mut visit: impl FnMut(usize)) -> Option<Self> {
-        let start = &bytes[..bytes.len().min(size_of::<u64>())];
-        let (&low, &high) = start.first_chunk().zip(start.last_chunk())?;
-        let word = u64::from(u32::from_le_bytes(low)) | u64::from(u32::from_le_bytes(high)) << (8 * start.len() - 32);
+        let word = first_word(bytes)?;
         // With the ones of all hours in these bits, there are too few zeros between them for any hour to be clipped.
         if (word % (1 << (HOURS as u32 + UNARY_MAX - 1))).count_ones() < HOURS as u32 {
             return None;
@@ -143,12 +177,23 @@ impl Bucket {
     }
 }
 
+#[inline(always)]
+fn hour_of(call: CallRecord) -> usize {
+    call.time as usize / 3600 % HOURS
+}
+
+/// The first eight bytes, or all if there are four or more.
+#[inline(always)]
+fn first_word(bytes: &[u8]) -> Option<u64> {
+    let start = &bytes[..bytes.len().min(size_of::<u64>())];
+    let (&low, &high) = start.first_chunk().zip(start.last_chunk())?;
+    Some(u64::from(u32::from_le_bytes(low)) | u64::from(u32::from_le_bytes(high)) << (8 * start.len() - 32))
+}
+
 /// Up to 40 records fit one word, whose hours are found without a branch.
 #[inline(always)]
 fn take_unary(bytes: &mut &[u8]) -> [u32; HOURS] {
-    let start = &bytes[..bytes.len().min(size_of::<u64>())];
-    let Some((&low, &high)) = start.first_chunk().zip(start.last_chunk()) else { return take_long_unary(bytes) };
-    let mut word = u64::from(u32::from_le_bytes(low)) | u64::from(u32::from_le_bytes(high)) << (8 * start.len() - 32);
+    let Some(mut word) = first_word(bytes) else { return take_long_unary(bytes) };
     let mut counts = [0; HOURS];
     let mut taken_bits = 0;
     for count in &mut counts {

@@ -37,6 +37,28 @@ pub(super) fn add(links: &mut Vec<StoredLink>, used: StoredLink, links_max: usiz
     }
 }
 
+/// Notes another use of one of some packed links, where they are. Returns whether it is among them.
+#[inline]
+pub(super) fn renew(packed: &mut [u8], first_tick: u64, used: StoredLink) -> bool {
+    let (mut rest, mut value) = (&*packed, 0_u64);
+    while let Some((&first, after)) = rest.split_first() {
+        let at = packed.len() - rest.len();
+        rest = after;
+        value = value.wrapping_add(take_step(first, &mut rest));
+        if value == used.value {
+            let tick_mask = Window::TICKS as u8 - 1;
+            packed[at] = first.max(first & !tick_mask | used.tick.wrapping_sub(first_tick) as u8);
+            return true;
+        }
+    }
+    false
+}
+
+#[inline(always)]
+fn take_step(first: u8, rest: &mut &[u8]) -> u64 {
+    varint::take(rest) << LOW_BITS | u64::from(first >> TICK_BITS)
+}
+
 /// One caller's cells have numbers that are close together, so each value is packed as a step from the one before.
 pub(super) fn pack(links: &[StoredLink], first_tick: u64, bytes: &mut Vec<u8>) {
     let mut previous = 0;
@@ -52,9 +74,9 @@ pub(super) fn pack(links: &[StoredLink], first_tick: u64, bytes: &mut Vec<u8>) {
 pub(super) fn unpack(mut bytes: &[u8], first_tick: u64) -> impl Iterator<Item = StoredLink> {
     let mut value = 0_u64;
     std::iter::from_fn(move || {
-        let first = u64::from(*bytes.split_off_first()?);
-        value = value.wrapping_add(varint::take(&mut bytes) << LOW_BITS | first >> TICK_BITS);
-        Some(StoredLink { tick: first_tick + first % Window::TICKS as u64, value })
+        let first = *bytes.split_off_first()?;
+        value = value.wrapping_add(take_step(first, &mut bytes));
+        Some(StoredLink { tick: first_tick + u64::from(first) % Window::TICKS as u64, value })
     })
 }
 

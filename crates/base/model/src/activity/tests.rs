@@ -31,6 +31,10 @@ fn add_in_waves(window: Window, calls: &[CallRecord], wave_calls: usize) -> Vec<
     for wave in calls.chunks(wave_calls) {
         now = wave.iter().map(|call| call.time).fold(now, Time::max);
         let edited = editor.edit(Activity::new(CALLER, window, &bytes), now, wave);
+        let [old, new] = [&bytes, edited.bytes].map(|bytes| Activity::new(CALLER, window, bytes));
+        assert_eq!(edited.has_lasting_changed, old.lasting() != new.lasting());
+        assert!(edited.may_have_other_handsets || old.lasting().handsets().eq(new.lasting().handsets()));
+        assert_eq!(edited.new_recent_end, new.next_recent_end().filter(|&end| Some(end) != old.next_recent_end()));
         assert!(edited.bytes.ends_with(&bytes[edited.kept_tail]));
         bytes = edited.bytes.to_vec();
     }
@@ -48,6 +52,7 @@ fn the_bytes_depend_on_neither_the_order_of_the_calls_nor_their_waves() {
         assert_eq!(add_in_waves(window, &calls, 1), at_once);
         calls.sort_by_key(|call| call.time);
         assert_eq!(add_in_waves(window, &calls, 7), at_once);
+        assert_eq!(add_in_waves(window, &calls, 1), at_once);
         assert_eq!(ActivityContents::from(Activity::new(CALLER, window, &at_once)).pack(CALLER, window), at_once);
         capped += usize::from(Activity::new(CALLER, window, &at_once).recent().len() == Activity::RECENT_CALLS_MAX);
     }

@@ -9,17 +9,17 @@ pub(super) fn put(bytes: &mut Vec<u8>, mut number: u64) {
     bytes.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn take(bytes: &mut &[u8]) -> u64 {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
+    let (mut number, mut shift) = (0, 0);
+    loop {
         let byte = take_byte(bytes);
         number |= u64::from(byte & 0x7F) << shift;
-        if byte < 0x80 {
-            break;
+        shift += 7;
+        if byte < 0x80 || shift >= u64::BITS {
+            return number;
         }
     }
-    number
 }
 
 #[inline]

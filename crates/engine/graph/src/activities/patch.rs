@@ -22,13 +22,22 @@ pub struct ActivityPatch {
 impl ActivityPatch {
     /// The patch that an edit of the `old` bytes amounts to.
     pub fn between(old: &[u8], new: &Edited<'_>) -> Self {
-        let before_tail = &new.bytes[..new.bytes.len() - new.kept_tail.len()];
-        let head = old.iter().zip(before_tail).take_while(|(old, new)| old == new).count();
+        let (head, middle) = Self::head_and_middle(old, new);
         Self {
             kept_head: head as u16,
-            middle: before_tail[head..].into(),
+            middle: middle.into(),
             kept_tail: new.kept_tail.start as u16..new.kept_tail.end as u16,
         }
+    }
+
+    /// How many of the old bytes such a patch keeps in front, and the bytes that follow those.
+    #[inline]
+    pub(crate) fn head_and_middle<'a>(old: &[u8], new: &Edited<'a>) -> (usize, &'a [u8]) {
+        let before_tail = &new.bytes[..new.bytes.len() - new.kept_tail.len()];
+        let words = old.as_chunks::<8>().0.iter().zip(before_tail.as_chunks::<8>().0);
+        let whole = 8 * words.take_while(|(old, new)| old == new).count();
+        let head = whole + old[whole..].iter().zip(&before_tail[whole..]).take_while(|(old, new)| old == new).count();
+        (head, &before_tail[head..])
     }
 
     /// The patch that leads back to the `old` bytes for which this one was made.

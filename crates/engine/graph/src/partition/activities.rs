@@ -127,7 +127,7 @@ impl Partition {
     pub(super) fn patch_activity(&mut self, slot: Slot, patch: &ActivityPatch) {
         // A copy that the patch does not fit is not adopted, since its checksums differ.
         let bytes = patch.apply(self.activities().get(slot).bytes).unwrap_or_default();
-        self.replace_activity(slot, |_, _| Edited { bytes: &bytes, kept_tail: 0..0 });
+        self.replace_activity(slot, |_, _| Edited::whole(&bytes));
     }
 
     fn prefetch_for_editing(&self, slots: impl Iterator<Item = Slot> + Clone) {

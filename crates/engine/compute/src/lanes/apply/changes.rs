@@ -1,7 +1,7 @@
 //! What a superstep's updates did to one lane, which is all that programs need to look at.
 
 use tidewater_lanes::{Head, Place, Slot};
-use tidewater_model::{Activity, Weights};
+use tidewater_model::{Activity, Edited, Weights};
 
 use super::EXISTED;
 
@@ -61,17 +61,13 @@ impl Changes {
     }
 
     #[inline]
-    pub(super) fn note_activity(&mut self, slot: Slot, old: Activity<'_>, new: Activity<'_>) {
+    pub(super) fn note_activity(&mut self, slot: Slot, [old, new]: [Activity<'_>; 2], edited: &Edited<'_>) {
         self.activities.push(slot);
-        let [old, new] = &[old, new].map(Activity::lasting);
-        if old == new {
-            return;
-        }
-        self.lasting.push(slot);
-        if old.handsets().ne(new.handsets()) {
+        self.lasting.extend(edited.has_lasting_changed.then_some(slot));
+        if edited.may_have_other_handsets {
+            let [old, new] = &[old, new].map(|activity| Vec::from_iter(activity.lasting().handsets()));
             for (one, other) in [(old, new), (new, old)] {
-                let only_here = one.handsets().filter(|&handset| other.handsets().all(|it| it != handset));
-                self.handsets.extend(only_here.map(|handset| (slot, handset)));
+                self.handsets.extend(one.iter().filter(|handset| !other.contains(handset)).map(|&it| (slot, it)));
             }
         }
     }

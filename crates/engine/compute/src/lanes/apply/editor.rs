@@ -1,7 +1,7 @@
 //! Every change that an update makes to one lane, with all that must change with it.
 
 use tidewater_host::Mail;
-use tidewater_lanes::{ActivityPatch, Edit, Entry, Lane, Sign, Slot, StoredActivity, Tie, VertexRef};
+use tidewater_lanes::{Edit, Entry, Lane, Sign, Slot, StoredActivity, Tie, VertexRef};
 use tidewater_model::{Activity, Edited, Mark, MarkNote, Weights};
 use tidewater_protocol::error::EpochError;
 
@@ -65,24 +65,31 @@ impl Editor<'_> {
         Ok(slot)
     }
 
-    /// Changes the calls at an owned end of a tie. Returns the weights that it had.
+    /// Changes the calls of one direction at an owned end of a tie. Returns the weights that it had.
     #[inline]
     pub(super) fn edit_tie(&mut self, slot: Slot, other: OtherEnd, edit: Edit) -> Weights {
         let is_cut = other.vertex.place.owner() != self.ledger.rank;
+        let adds =
+            matches!(edit, Edit::Made { calls: 1.., .. } | Edit::MadeAt { calls: 1.., .. } | Edit::Received(1..));
         let at = match self.lane.find_tie(slot, other.slot) {
             Some(at) => at,
-            None if edit.apply(Default::default()).is_empty() => return Weights::default(),
-            None => self.push_tie(slot, other.slot, is_cut),
+            None if adds => self.push_tie(slot, other.slot, is_cut),
+            None => return Weights::default(),
         };
-        let old = self.lane.edge_pair(slot, self.lane.ties(slot).get(at));
-        let edited = self.lane.edit_calls(slot, at, edit);
-        let (before, after, new) = (edited.before, edited.after, self.lane.edge_pair(slot, edited.tie));
-        if old == new {
-            return before;
-        }
         let vertex = self.lane.head(slot).vertex_ref();
-        self.ledger.counts.replace_edges(vertex.id, other.vertex.id, [old, new], is_cut);
-        self.ledger.record(|| Entry::EdgePair(vertex, other.vertex, new));
+        let is_at_callee = matches!(edit, Edit::Received(_) | Edit::LimitReceived(_));
+        let old_made = (!is_at_callee).then(|| self.lane.edge_pair(slot, self.lane.ties(slot).get(at)).made);
+        let edited = self.lane.edit_calls(slot, at, edit);
+        let (before, after, new) = (edited.before, edited.after, || self.lane.edge_pair(slot, edited.tie));
+        let (counts, [id, other_id]) = (&mut self.ledger.counts, [vertex.id, other.vertex.id]);
+        match old_made.map(|old| (old, new().made)) {
+            None if before != after => counts.replace_received([other_id, id], [before.received, after.received]),
+            Some((old, new)) if before != after || old != new => {
+                counts.replace_made([id, other_id], [(before.made, old), (after.made, new)], is_cut);
+            }
+            _ => return before,
+        }
+        self.ledger.record(|entries| entries.push_edge_pair(vertex, other.vertex, new()));
         if edited.tie.is_gone() {
             self.ledger.reshaped.push(Reshaped { slot, other: other.slot, is_cut });
         }
@@ -115,7 +122,7 @@ impl Editor<'_> {
                 sign.apply(&mut self.ledger.marks, mark.is_some().into());
             }
             self.lane.set_mark(slot, mark);
-            self.ledger.record(|| Entry::Mark(head.vertex_ref(), mark));
+            self.ledger.record(|entries| entries.push(&Entry::Mark(head.vertex_ref(), mark)));
             self.touch(slot);
             self.note(|changes| changes.remarked.push(slot));
         } else if note.is_none_or(|note| note.reason.is_none()) {
@@ -125,7 +132,7 @@ impl Editor<'_> {
         let (old_note, activity) = MarkNote::split(self.lane.stored(slot));
         self.ledger.notes.replace(old_note, &bytes);
         bytes.extend_from_slice(activity);
-        self.replace_stored(slot, |_, _| Edited { bytes: &bytes, kept_tail: 0..0 });
+        self.replace_stored(slot, |_, _| Edited::whole(&bytes));
     }
 
     /// `edit` is given an owned slot's packed note and its activity, and makes the bytes of both.
@@ -142,14 +149,11 @@ impl Editor<'_> {
         }
         let after = view(MarkNote::split(edited.bytes).1);
         if !changes.is_everything && before.bytes() != after.bytes() {
-            changes.note_activity(slot, before, after);
+            changes.note_activity(slot, [before, after], &edited);
         }
-        let end = after.next_recent_end();
-        if end.is_some() && end != before.next_recent_end() {
-            ledger.recent_ends.add(slot, end);
-        }
+        ledger.recent_ends.add(slot, edited.new_recent_end);
         ledger.counts.count_activity(Sign::REMOVE, vertex.id, old);
-        ledger.record(|| Entry::Activity(vertex, ActivityPatch::between(old.bytes, &edited)));
+        ledger.record(|entries| entries.push_activity(vertex, old.bytes, &edited));
         let checksum = lane.set_stored(slot, edited.bytes);
         ledger.counts.count_activity(Sign::ADD, vertex.id, StoredActivity { bytes: edited.bytes, checksum });
         // A slot that only its activity kept must be freed, and its home must hear of that.

@@ -1,7 +1,6 @@
 //! What is kept up to date beside one lane of the store.
 
-use tidewater_lanes::{Counts, Entry, Lane, NoteCounts, Sign, Slot};
-use tidewater_model::format::append;
+use tidewater_lanes::{Counts, EntryBuffer, Lane, NoteCounts, Sign, Slot};
 use tidewater_model::{MarkNote, Rank, Window};
 
 use super::wheel::{RecentEnds, Wheel};
@@ -36,7 +35,7 @@ pub(in crate::lanes) struct Ledger {
     /// The only mirrors that may have no owned neighbour.
     pub maybe_unused: Vec<Slot>,
     /// The entries for the journal since the last phase, if it is being kept.
-    pub(super) entries: Option<Vec<u8>>,
+    pub(super) entries: Option<EntryBuffer>,
 }
 
 impl Ledger {
@@ -58,9 +57,9 @@ impl Ledger {
     }
 
     #[inline(always)]
-    pub(in crate::lanes) fn record(&mut self, entry: impl FnOnce() -> Entry) {
+    pub(in crate::lanes) fn record(&mut self, write: impl FnOnce(&mut EntryBuffer)) {
         if let Some(entries) = &mut self.entries {
-            append(entries, &entry());
+            write(entries);
         }
     }
 

@@ -274,10 +274,11 @@ impl Shard {
             .map(|(lane, ledger, changes, links)| Editor { lane, ledger, changes, links, ranks });
         let outputs = lanes.map(editors.zip(items), |_, (editor, item)| job(editor, item));
         // No lane's entries depend on another's from the same phase.
-        for entries in ledgers.iter_mut().filter_map(|ledger| ledger.entries.as_mut().filter(|it| !it.is_empty())) {
-            journal.extend(entries);
+        for entries in
+            ledgers.iter_mut().filter_map(|ledger| ledger.entries.as_mut().filter(|it| !it.bytes().is_empty()))
+        {
+            journal.extend(entries.bytes());
             entries.clear();
-            entries.shrink_to(KEPT_JOURNAL_BYTES);
         }
         self.relink();
         outputs.into_iter().collect()
@@ -311,9 +312,6 @@ impl Shard {
         recycle(links, lanes);
     }
 }
-
-/// A lane's buffer for the journal keeps this much of its room.
-const KEPT_JOURNAL_BYTES: usize = 1 << 20;
 
 /// The ledger of one lane as it is.
 fn count(store: &Store, number: usize) -> Ledger {

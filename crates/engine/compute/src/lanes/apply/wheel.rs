@@ -1,9 +1,9 @@
 //! When one lane's vertices have to be looked at, as stream time passes. Expiry needs no other index.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewater_lanes::{Checked, Slot};
+use tidewater_model::hash::Map;
 use tidewater_model::{Time, VertexId, Window};
 
 /// A superstep reads a list or two, and a vertex that leaves searches one. With this many, neither takes long in the
@@ -64,20 +64,31 @@ impl Wheel {
 
 /// The owned slots that have recent calls, by the second at which the next of those ends. It may list others too.
 #[derive(Default)]
-pub(super) struct RecentEnds(BTreeMap<Checked<Time>, Vec<Checked<Slot>>>);
+pub(super) struct RecentEnds {
+    by_second: Map<Checked<Time>, Vec<Checked<Slot>>>,
+    /// No earlier second has a list.
+    first: Checked<Time>,
+}
 
 impl RecentEnds {
+    #[inline]
     pub(super) fn add(&mut self, slot: Slot, end: Option<u64>) {
         // Stream time never reaches an end that is no `Time`.
         if let Some(end) = end.and_then(|end| Time::try_from(end).ok()) {
-            self.0.entry(Checked::new(end)).or_default().push(Checked::new(slot));
+            self.by_second.entry(Checked::new(end)).or_default().push(Checked::new(slot));
+            self.first.update(|first| first.min(end));
         }
     }
 
     pub(super) fn take_due(&mut self, now: Time, due: &mut Vec<Slot>) {
-        while let Some(entry) = self.0.first_entry().filter(|entry| entry.key().get() <= now) {
-            due.extend(entry.remove().into_iter().map(Checked::get));
+        let seconds = self.first.get()..=now;
+        let take = |slots: Vec<Checked<Slot>>| due.extend(slots.into_iter().map(Checked::get));
+        if seconds.size_hint().0 <= self.by_second.len() {
+            seconds.filter_map(|second| self.by_second.remove(&Checked::new(second))).for_each(take);
+        } else {
+            self.by_second.extract_if(|second, _| second.get() <= now).map(|(_, slots)| slots).for_each(take);
         }
+        self.first = Checked::new(now);
     }
 }
 

@@ -5,7 +5,8 @@
 
 use itertools::izip;
 use tidewater_host::{LANES_MAX, Mail, Post};
-use tidewater_lanes::{ActivityPatch, Entry, Layout, MigratedVertex, Sign, Slot, StoredActivity, VertexRef};
+use tidewater_lanes::{Entry, Layout, MigratedVertex, Sign, Slot, StoredActivity, VertexRef};
+use tidewater_model::Edited;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 
@@ -117,17 +118,17 @@ fn settle(
             if whereabouts == Whereabouts::Elsewhere {
                 links.send(lane.layout().lane_of(other), Link { mirror: other, owned: slot, is_tied: true });
             }
-            ledger.record(|| Entry::EdgePair(vertex, neighbour, edges));
+            ledger.record(|entries| entries.push_edge_pair(vertex, neighbour, edges));
             ties.push((other, edges, common, 0));
         }
         lane.set_ties(slot, &ties);
         if mark.is_some() {
             lane.set_mark(slot, mark);
-            ledger.record(|| Entry::Mark(vertex, mark));
+            ledger.record(|entries| entries.push(&Entry::Mark(vertex, mark)));
         }
         if (1..=StoredActivity::BYTES_MAX).contains(&activity.len()) {
             lane.set_stored(slot, &activity);
-            ledger.record(|| Entry::Activity(vertex, ActivityPatch::whole(&activity)));
+            ledger.record(|entries| entries.push_activity(vertex, &[], &Edited::whole(&activity)));
         }
         let exists = lane.exists(slot);
         lane.set_flags(slot, EXISTED | MOVING, if exists { EXISTED } else { 0 });

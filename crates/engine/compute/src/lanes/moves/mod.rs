@@ -80,7 +80,7 @@ impl Shard {
                 }
                 editor.check_place(vertex)?;
                 editor.lane.set_place(slot, vertex.place);
-                editor.ledger.record(|| Entry::Place(vertex));
+                editor.ledger.record(|entries| entries.push(&Entry::Place(vertex)));
                 slots.push(slot);
             }
             Ok(slots)

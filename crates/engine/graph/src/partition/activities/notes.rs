@@ -39,6 +39,6 @@ impl Partition {
         self.set_mark(vertex, mark);
         let mut bytes = mark.and(note).map(MarkNote::pack).unwrap_or_default();
         bytes.extend_from_slice(self.activity_bytes(slot));
-        self.replace_activity(slot, |_, _| Edited { bytes: &bytes, kept_tail: 0..0 });
+        self.replace_activity(slot, |_, _| Edited::whole(&bytes));
     }
 }
