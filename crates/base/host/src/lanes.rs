@@ -5,6 +5,7 @@
 //! of the lanes, and every interleaving, gives the same result.
 
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -37,8 +38,15 @@ pub struct Lanes {
 /// What runs the lanes of a phase: a pool of threads, or one thread in some order.
 pub trait LaneRunner: Send + Sync {
     /// Calls `job` once for each of `0..count`, and returns when all calls have. A panic of one reaches the caller.
-    fn each_lane(&self, count: usize, job: &(dyn Fn(usize) + Sync));
+    fn each_lane(&self, count: usize, kind: PhaseKind, job: &(dyn Fn(usize) + Sync));
+
+    /// Takes note that the phases of a superstep begin, which will be much like those of the last.
+    fn begin_superstep(&self) {}
 }
+
+/// Tells which code a phase runs, so that a runner can foresee its work. No result may depend on it.
+#[derive(Clone, Copy, Debug)]
+pub struct PhaseKind(pub u64);
 
 impl Lanes {
     /// So many lanes, which `runner` runs.
@@ -100,10 +108,22 @@ impl Lanes {
 
     /// Runs a phase that has neither items nor outputs.
     pub fn run(&self, job: &(dyn Fn(usize) + Sync)) {
+        // Without its address, the pointer is the closure's table of methods.
+        let kind = BuildHasherDefault::<DefaultHasher>::new().hash_one(std::ptr::from_ref(job).with_addr(0));
+        self.run_as(PhaseKind(kind), job);
+    }
+
+    /// The same for a runner that wraps the jobs of another.
+    pub fn run_as(&self, kind: PhaseKind, job: &(dyn Fn(usize) + Sync)) {
         match &self.runner {
-            Some(runner) if self.count > 1 => runner.each_lane(self.count, job),
+            Some(runner) if self.count > 1 => runner.each_lane(self.count, kind, job),
             _ => (0..self.count).for_each(job),
         }
+    }
+
+    /// See [`LaneRunner::begin_superstep`].
+    pub fn begin_superstep(&self) {
+        self.runner.iter().for_each(|runner| runner.begin_superstep());
     }
 }
 
@@ -116,7 +136,7 @@ impl fmt::Debug for Lanes {
 struct Shuffler(AtomicU64);
 
 impl LaneRunner for Shuffler {
-    fn each_lane(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+    fn each_lane(&self, count: usize, _: PhaseKind, job: &(dyn Fn(usize) + Sync)) {
         let phase = mix(self.0.fetch_add(1, Ordering::Relaxed));
         let mut order = Vec::from_iter(0..count);
         order.sort_by_key(|&lane| mix(phase ^ lane as u64));

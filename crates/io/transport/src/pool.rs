@@ -10,6 +10,7 @@
 //! the caller does not return, or unwind, until every lane of its phase has been finished.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
@@ -19,14 +20,14 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_host::{LANES_MAX, LaneRunner};
+use tidewater_host::{LANES_MAX, LaneRunner, PhaseKind};
 
 /// A thread is woken for each so much work. Waking it and putting it back to sleep cost about a tenth of that.
 const WORK_PER_THREAD: Duration = Duration::from_micros(100);
 /// A thread that has waited for so long goes to sleep.
 const SPIN: Duration = Duration::from_micros(20);
-/// The estimate of a phase's work goes by about so many of the last ones.
-const PHASES_REMEMBERED: u32 = 8;
+/// A kind of phase may come again in each round of a superstep, with other work. After so many, the rest count as one.
+const TURNS_MAX: usize = 16;
 
 type Job<'a> = &'a (dyn Fn(usize) + Sync);
 
@@ -45,8 +46,23 @@ type Job<'a> = &'a (dyn Fn(usize) + Sync);
 pub struct Pool {
     shared: Arc<Shared>,
     helpers: Vec<JoinHandle<()>>,
-    /// About how much work recent phases have had. Whoever holds this is the one caller.
-    recent_work: Mutex<Duration>,
+    /// By kind of phase. Whoever holds this is the one caller.
+    histories: Mutex<BTreeMap<u64, History>>,
+}
+
+/// What one kind of phase has lately taken.
+#[derive(Default)]
+struct History {
+    /// About the work of all lanes together, the first time that it comes in a superstep, the second, and so on.
+    work: [Duration; TURNS_MAX],
+    turn: usize,
+}
+
+impl History {
+    fn next(&mut self) -> &mut Duration {
+        self.turn = TURNS_MAX.min(self.turn + 1);
+        &mut self.work[self.turn - 1]
+    }
 }
 
 #[derive(Default)]
@@ -67,7 +83,7 @@ struct Shared {
 impl Pool {
     /// So many threads, the caller's included. Each new one has a stack of this size, and first calls `start`.
     pub fn new(threads: usize, stack_bytes: usize, start: fn()) -> io::Result<Self> {
-        let mut pool = Self { shared: Arc::default(), helpers: Vec::new(), recent_work: Mutex::default() };
+        let mut pool = Self { shared: Arc::default(), helpers: Vec::new(), histories: Mutex::default() };
         for number in 1..threads.min(LANES_MAX) {
             let shared = Arc::clone(&pool.shared);
             pool.helpers.push(thread::Builder::new().name("lane".into()).stack_size(stack_bytes).spawn(move || {
@@ -89,10 +105,11 @@ impl Pool {
 }
 
 impl LaneRunner for Pool {
-    fn each_lane(&self, count: usize, job: Job<'_>) {
+    fn each_lane(&self, count: usize, PhaseKind(kind): PhaseKind, job: Job<'_>) {
         assert!((1..=LANES_MAX).contains(&count));
         // A phase within a phase, or beside one, has no threads to share.
-        let Some(mut recent_work) = self.recent_work.try_lock() else { return (0..count).for_each(job) };
+        let Some(mut histories) = self.histories.try_lock() else { return (0..count).for_each(job) };
+        let recent_work = histories.entry(kind).or_default().next();
         let shared = &*self.shared;
         shared.job.store((&raw const job).cast_mut().cast(), Relaxed);
         shared.unfinished.store(count, Relaxed);
@@ -113,10 +130,14 @@ impl LaneRunner for Pool {
         // A long phase says that the next is worth every thread, and no more than that.
         let work = if own_lanes > 0 { lane_work * count as u32 } else { began.elapsed() };
         let work = work.min(2 * WORK_PER_THREAD * (self.helpers.len() as u32 + 1));
-        *recent_work = (*recent_work * (PHASES_REMEMBERED - 1) + work) / PHASES_REMEMBERED;
+        *recent_work = (*recent_work + work) / 2;
         if let Some((_, payload)) = panic.take() {
             resume_unwind(payload);
         }
+    }
+
+    fn begin_superstep(&self) {
+        self.histories.lock().values_mut().for_each(|history| history.turn = 0);
     }
 }
 
@@ -216,6 +237,9 @@ mod tests {
                 mail.send(states[lane] as usize % lanes.count(), states[lane]);
             });
             pause(phase);
+            if phase % 5 == 0 {
+                lanes.begin_superstep();
+            }
             lanes.each(&mut states, |lane, state| *state = post.to(lane).fold(mix(*state), |sum, it| mix(sum ^ it)));
         }
         states
@@ -238,6 +262,21 @@ mod tests {
         let (lanes, others) = (on_threads(5, 4), Barrier::new(4));
         // The first lane shows how long they are. None of the others can end until all of them have begun.
         lanes.run(&|lane| if lane == 0 { work_for(4 * WORK_PER_THREAD) } else { drop(others.wait()) });
+    }
+
+    #[test]
+    fn a_phase_that_was_long_in_the_last_supersteps_gets_every_thread_at_once() {
+        let (lanes, all) = (on_threads(3, 3), Barrier::new(3));
+        for superstep in 0..5 {
+            lanes.begin_superstep();
+            for round in 0..10 {
+                lanes.run(&|_| match (round, superstep) {
+                    (2, ..4) => work_for(4 * WORK_PER_THREAD),
+                    (2, _) => drop(all.wait()),
+                    _ => {}
+                });
+            }
+        }
     }
 
     #[test]

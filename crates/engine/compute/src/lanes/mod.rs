@@ -125,6 +125,7 @@ impl Core for LanesCore {
         rows: Option<Inserts>,
         times: Range<Time>,
     ) -> Result<(), EpochError> {
+        peers.lanes().begin_superstep();
         self.shard.apply(peers, inbox, rows, times).await?;
         self.upkeep.serve(self.shard.store_mut());
         Ok(())

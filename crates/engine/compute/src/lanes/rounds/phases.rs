@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 use parking_lot::Mutex;
-use tidewater_host::{LaneRunner, Lanes, Post};
+use tidewater_host::{LaneRunner, Lanes, PhaseKind, Post};
 use tidewater_lanes::{Lane, Place, Slot};
 use tidewater_model::VertexId;
 use tidewater_protocol::containment;
@@ -26,10 +26,11 @@ pub(super) fn containing(lanes: &Lanes) -> Lanes {
     struct Containing(Lanes);
 
     impl LaneRunner for Containing {
-        fn each_lane(&self, _count: usize, job: &(dyn Fn(usize) + Sync)) {
+        fn each_lane(&self, _count: usize, kind: PhaseKind, job: &(dyn Fn(usize) + Sync)) {
             let failures = Mutex::new(Vec::new());
-            self.0
-                .run(&|lane| containment::contain(|| job(lane)).unwrap_or_else(|it| failures.lock().push((lane, it))));
+            self.0.run_as(kind, &|lane| {
+                containment::contain(|| job(lane)).unwrap_or_else(|it| failures.lock().push((lane, it)))
+            });
             if let Some((_, failure)) = failures.into_inner().into_iter().min_by_key(|&(lane, _)| lane) {
                 containment::pass_on(failure);
             }
@@ -141,7 +142,7 @@ mod tests {
     struct Threads;
 
     impl LaneRunner for Threads {
-        fn each_lane(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        fn each_lane(&self, count: usize, _: PhaseKind, job: &(dyn Fn(usize) + Sync)) {
             std::thread::scope(|scope| (0..count).for_each(|lane| drop(scope.spawn(move || job(lane)))));
         }
     }
