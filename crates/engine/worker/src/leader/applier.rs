@@ -284,14 +284,17 @@ impl LogApplier {
         self.portions.updates_max().max(self.epoch.settings.limits.full_run_updates_min / PARTS_OF_FULL_RUN_MAX)
     }
 
-    /// How many of the backlog's records it takes to reach so many updates, or the last meeting before that.
+    /// How many of the backlog's records it takes to reach so many updates that have an effect, or the last meeting before that.
     fn records_within(&self, updates_max: u64) -> usize {
         let (may_end, mut updates) = (|logged: &Logged| logged.position >= self.awaited.until, 0);
         let is_last = |logged: &Logged| {
-            updates += logged.record.updates();
+            updates += self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
             updates >= updates_max && may_end(logged)
         };
-        let count = self.backlog.iter().position(is_last).map_or(self.backlog.len(), |last| last + 1);
+        // As in `begin`, a count that is nearly free spares an ordinary superstep the other.
+        let is_long = self.backlog.iter().map(|logged| logged.record.updates()).sum::<u64>() > updates_max;
+        let last = if is_long { self.backlog.iter().position(is_last) } else { None };
+        let count = last.map_or(self.backlog.len(), |last| last + 1);
         let meeting = self.backlog.range(..count).rposition(|it| it.record == Record::Meeting && may_end(it));
         meeting.map_or(count, |meeting| meeting + 1)
     }
@@ -653,6 +656,13 @@ mod tests {
         groups[0].insert(0, begin(3_000 << 20));
         groups.extend([vec![Record::Source(SourceChange::EndImport { began: 1 })], vec![Record::Advance(1)]]);
         assert_eq!(supersteps(0, &groups), [(3_002, true), (3_003, false)]);
+    }
+
+    #[test]
+    fn a_backlog_is_taken_in_portions_unless_it_calls_for_a_full_run() {
+        let backlog = [Vec::from_iter((0..3).map(|number| large_chunk(number << 30)))];
+        assert_eq!(supersteps(1 << 40, &backlog), [(1, false), (2, false), (3, false)]);
+        assert_eq!(supersteps(0, &backlog), [(3, true)]);
     }
 
     #[test]
