@@ -8,25 +8,32 @@ use clap::ValueEnum;
 use tidewater_sim::{LogKind, Scenario};
 use tidewater_worker::CoreKind;
 
-/// Every seed must pass, and between them they must reach each of `reached`.
+/// Every seed must pass, and between them they must reach each of `reached`. A few of them must pass on the core of lanes
+/// too: three in a hundred, or as many as `LANES_PERCENT` says.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
     passes_with(LogKind::Model, scenario, seeds, reached);
+    let percent: u64 = std::env::var("LANES_PERCENT").map_or(3, |text| text.parse().expect("a number"));
+    passes_on_lanes(scenario, (seeds * percent).div_ceil(100), &[]);
+}
+
+fn passes_on_lanes(scenario: Scenario, seeds: u64, reached: &[&str]) {
+    passes_on(CoreKind::Lanes, LogKind::Model, scenario, seeds, reached);
 }
 
 fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
+    passes_on(CoreKind::Paged, log, scenario, seeds, reached);
+}
+
+fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
     let campaign = {
         // A campaign fills the cores that it is given, so the tests of one process take turns.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
-        scenario.campaign_with(
-            CoreKind::Paged,
-            log,
-            0..seeds,
-            std::thread::available_parallelism().map_or(1, NonZero::get),
-        )
+        scenario.campaign_with(core, log, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
     };
     let flag = if log == LogKind::Model { "" } else { " --log replicated" };
-    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}");
+    let lanes = if core == CoreKind::Paged { "" } else { " --lanes" };
+    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}{lanes}");
     assert!(campaign.violations.is_empty(), "{campaign}\n{replay}");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
@@ -36,6 +43,20 @@ fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
 #[test]
 fn without_faults_every_superstep_equals_the_reference() {
     passes(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "compactions"]);
+}
+
+#[test]
+fn on_lanes_every_kind_of_program_equals_the_reference_with_faults_and_without() {
+    let reached = ["moves", "hubs promoted", "hubs demoted"];
+    passes_on_lanes(Scenario::Calm, 60, &reached);
+    passes_on_lanes(Scenario::CalmSuspicion, 30, &reached);
+    passes_on_lanes(Scenario::CalmConverging, 30, &["moves", "reads that had not converged"]);
+    passes_on_lanes(Scenario::Hubs, 20, &["hubs promoted", "hubs demoted"]);
+    passes_on_lanes(Scenario::CalmFields, 20, &["activities checked", "moves"]);
+    passes_on_lanes(Scenario::CalmScoredFields, 20, &["activities checked", "moves"]);
+    passes_on_lanes(Scenario::StormScoredFields, 15, &["activities checked", "moves"]);
+    passes_on_lanes(Scenario::ResizedScoredFields, 6, &["activities checked", "reads from a later term"]);
+    passes_on_lanes(Scenario::LiveResize, 10, &["reads from a later term"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Proof that the tests can fail: each of a list of bugs is switched on in a scratch copy, and must be caught.
 
 mod bugs;
+mod lanes_bugs;
 mod log_bugs;
 mod planting;
 mod undo_bugs;
@@ -17,6 +18,7 @@ use serde_json::Value;
 use xshell::{Shell, cmd};
 
 use self::bugs::BUGS;
+use self::lanes_bugs::LANES_BUGS;
 use self::log_bugs::LOG_BUGS;
 use self::planting::{Bug, SWITCH, plant};
 use self::undo_bugs::UNDO_BUGS;
@@ -26,12 +28,14 @@ const COPY: &str = "target/mutants/source";
 const SEEDS: &str = "testing/sim/tests/seeds.rs";
 /// `crates/scoring/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
+/// Follows the name of a scenario that is run on the core of lanes.
+const ON_LANES: &str = " on lanes";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
 /// Those of `quorum` are a simulation of their own.
 const UNIT_TESTED: [&str; 5] = ["quorum", "graph", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
-    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS)
+    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANES_BUGS)
 }
 
 /// Checks that every bug still has its one place in the code, and its scenario.
@@ -102,12 +106,13 @@ impl Trial {
         let tests = String::from_iter(shell.read_file(SEEDS)?.split_whitespace());
         let mut trials = BTreeSet::from([Self::RepairTests]);
         trials.extend(UNIT_TESTED.map(Self::UnitTests));
-        for call in tests.split("passes(Scenario::").skip(1) {
-            let mut arguments = call.split(',');
-            let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
-            let scenario = variant.to_kebab_case();
-            trials
-                .extend((0..seeds.parse().context(SEEDS)?).map(|seed| Self::Seed { seed, scenario: scenario.clone() }));
+        for (function, suffix) in [("passes(Scenario::", ""), ("passes_on_lanes(Scenario::", ON_LANES)] {
+            for call in tests.split(function).skip(1) {
+                let mut arguments = call.split(',');
+                let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
+                let seed = |seed| Self::Seed { seed, scenario: variant.to_kebab_case() + suffix };
+                trials.extend((0..seeds.parse().context(SEEDS)?).map(seed));
+            }
         }
         Ok(trials)
     }
@@ -168,7 +173,9 @@ impl Build {
     /// Names the first check or test that fails, if any does.
     fn failure(&self, trial: &Trial, bug: Option<&Bug>) -> Result<Option<String>> {
         let (target, arguments) = match trial {
-            Trial::Seed { seed, scenario } => ("tidewater-sim".into(), format!("{scenario} --seed={seed} --count=1")),
+            Trial::Seed { seed, scenario } => {
+                ("tidewater-sim".into(), format!("{} --seed={seed} --count=1", scenario.replace(ON_LANES, " --lanes")))
+            }
             Trial::UnitTests(name) => (format!("tidewater_{name}"), "--test-threads=1".into()),
             Trial::RepairTests => ("repairs".into(), "--test-threads=1".into()),
         };

@@ -37,7 +37,7 @@ pub struct Arguments {
 pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
     let settings = common.resolve(Settings { worker, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
-    settings.worker.ensure_threads_are_used()?;
+    settings.worker.warn_of_idle_threads();
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,
@@ -164,6 +164,7 @@ fn lanes(own: &settings::Worker) -> Result<Lanes> {
         Some(threads) => threads,
         None => Threads::share_of_cores(own.processes.map_or(1, |count| count.get().into()))?,
     };
+    tracing::info!("it computes on {} lanes", threads.get());
     Ok(Lanes::new(threads.get(), Arc::new(Pool::new(threads.get(), stack_overflow::STACK_BYTES, guard_stack)?)))
 }
 

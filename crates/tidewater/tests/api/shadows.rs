@@ -75,6 +75,35 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
 }
 
 #[tokio::test]
+async fn the_core_of_lanes_is_tried_as_a_shadow_of_the_paged_one_and_then_serves_beside_it() {
+    let cluster =
+        start(&["--workers", "2", "--replicas", "2", "--programs", "suspicion,fraud", "--core", "paged"]).await;
+    apply(&cluster, "calls", &ring_and_victims()).await;
+    run(&cluster, &["shadow", "start"]).unwrap();
+    let file = cluster.dir().join("tidewater.toml");
+    let settings = fs::read_to_string(&file).unwrap().replace(r#"core = "paged""#, "core = \"lanes\"\nthreads = 3");
+    fs::write(&file, settings).unwrap();
+    let epoch = status_once(&cluster, are_all_in_step).await.replicas[1].epoch;
+    let shadows = ["worker-2", "worker-3"].map(|name| cluster.node(name));
+    shadows.iter().for_each(|node| node.kill());
+    shadows.iter().for_each(|node| drop(cluster.successor(node)));
+    status_once(&cluster, |status| status.replicas[1].epoch > epoch && are_all_in_step(status)).await;
+    let has_lanes = |name| cluster.log(name).contains("on 3 lanes");
+    assert_eq!(["worker-0", "worker-1", "worker-2", "worker-3"].map(has_lanes), [false, false, true, true]);
+
+    for round in 0..20 {
+        let calls = (0..200).map(|call| insert((round * 31 + call * 7) % 2_500, (round + call * call) % 97, 1, 70));
+        let changes = Vec::from_iter(calls.chain([Change::Flag(round * 5), Change::Expire { src: round, dst: 0 }]));
+        apply(&cluster, &format!("round-{round}"), &changes).await;
+    }
+    let comparison = cluster.client().compare_shadow(None).await.unwrap();
+    assert!(comparison.same_graph && comparison.columns.iter().all(|column| column.different == 0), "{comparison:?}");
+    run(&cluster, &["shadow", "promote"]).unwrap();
+    assert_eq!(status_once(&cluster, are_all_in_step).await.differences, 0);
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
 async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
     let cluster = start(&["--workers", "2", "--replicas", "2", "--programs", "fraud"]).await;
     apply(&cluster, "calls", &ring_and_victims()).await;

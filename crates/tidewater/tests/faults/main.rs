@@ -11,6 +11,7 @@ mod falsified;
 mod fixture;
 mod full_disks;
 mod kafka;
+mod lanes;
 mod nodes;
 mod overload;
 mod partitions;

@@ -250,13 +250,11 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Refuses `threads` that would stand idle.
-    pub fn ensure_threads_are_used(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            self.core == Some(CoreKind::Lanes) || self.threads.is_none_or(|threads| threads.get() == 1),
-            "the core `paged` computes on one thread; give --core lanes with --threads"
-        );
-        Ok(())
+    /// Warns of `threads` that stand idle. They are no error, since one file may serve workers with either core.
+    pub fn warn_of_idle_threads(&self) {
+        if self.core != Some(CoreKind::Lanes) && self.threads.is_some_and(|threads| threads.get() > 1) {
+            tracing::warn!("--threads has no effect without --core lanes: the core `paged` computes on one thread");
+        }
     }
 }
 

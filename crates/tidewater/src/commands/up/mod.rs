@@ -140,7 +140,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     given.coordinator.replicas = Some(arguments.replicas);
     let mut settings = given.over_file(arguments.config.as_deref())?;
-    settings.worker.ensure_threads_are_used()?;
+    settings.worker.warn_of_idle_threads();
     // The folder may remember the region that a source needs, so one that cannot be read is refused only later.
     let programs = settings.engine_with_ids().unwrap_or_else(|_| settings.engine.clone()).resolve(catalog)?.programs;
     ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");

@@ -18,6 +18,7 @@ use tidewater_protocol::settings::Limits;
 use tidewater_protocol::term::Amendment;
 
 use super::terms::{await_amendment, while_answered};
+use super::turns::until;
 use super::{A_WHILE, stays_in_epoch, warm_up};
 use crate::amender::{keep_amending, needless_repair};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
@@ -230,6 +231,34 @@ pub(crate) async fn checked_repair(load: &Load) -> Verdict {
     };
     let digests = Fault::Crash(vec![victim], Disk::Intact).during(cluster, world.within(PATIENCE, checking)).await;
     require!("exact", digests.is_some_and(|[served, anew]| served == anew), "the check gave {digests:?}");
+    recovery(load).await
+}
+
+/// Workers that keep no pieces are lost at any moment, or are told to repair all the same. Each time their epoch ends.
+pub(crate) async fn losses_without_pieces(load: &Load) -> Verdict {
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
+    warm_up(load).await?;
+    for _ in 0..3 {
+        recovery(load).await?;
+        let epoch = cluster.control().newest_epoch().cloned().expect("the cluster has started");
+        let victim = rng.choice(Vec::from_iter(epoch.ranks())).expect("an epoch has members");
+        let ending = async {
+            until(cluster, "progress", "the epoch ended", |state| state.epoch_number() > epoch.number).await?;
+            progress(load, GATEWAYS[0]).await
+        };
+        let harming = async {
+            aim(cluster, &mut rng).await;
+            let lost = vec![node_of(cluster, epoch.member(victim))];
+            let fault = if rng.bool() { Fault::Crash(lost, Disk::Lost) } else { Fault::Freeze(lost) };
+            if let Some(repair) = Amendment::repair(&epoch, vec![victim], "it is lost").filter(|_| rng.bool()) {
+                drop(operator_host(cluster).control.append(ControlRecord::Amend(Box::new(repair)).encode()).await);
+            }
+            fault.during(cluster, ending).await
+        };
+        load.during(Box::pin(harming)).await?;
+    }
+    let repairs = cluster.control().repairs().clone();
+    require!("fell back", repairs.completed == 0, "{repairs:?}");
     recovery(load).await
 }
 
