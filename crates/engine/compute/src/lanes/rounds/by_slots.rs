@@ -26,6 +26,8 @@ pub(crate) struct BySlots<T> {
 #[derive(Default)]
 struct Superstep {
     is_full_run: bool,
+    /// Until round 0 has ended, a mirror still lists the vertices whose ties with it have gone.
+    is_swept: bool,
     /// Empty in a full run.
     created: SlotSet,
 }
@@ -71,7 +73,8 @@ impl<T: OpenEnded> Computation for BySlots<T> {
         self.program.compute(&self.superstep.view(shard.store(), shard.changes()), outbox);
     }
 
-    fn absorb(&mut self, _: &Step, store: &mut Store, changes: &[Changes], inbox: &Inbox) -> Result<(), EpochError> {
+    fn absorb(&mut self, step: &Step, store: &mut Store, changes: &[Changes], inbox: &Inbox) -> Result<(), EpochError> {
+        self.superstep.is_swept = step.round > 0 || self.superstep.is_full_run;
         self.program.absorb(&self.superstep.view(store, changes), inbox)
     }
 
@@ -239,7 +242,10 @@ impl SlotView for View<'_> {
             near.into_iter().for_each(|&mirror| self.store.lane(mirror).fetch_ties(mirror));
             let Some(&mirror) = now else { continue };
             self.store.lane(mirror).check(mirror);
-            self.store.lane(mirror).tied(mirror).iter().for_each(|&slot| visit(position, slot));
+            let tied = self.store.lane(mirror).tied(mirror).iter().copied();
+            let is_neighbour =
+                |&slot: &Slot| self.superstep.is_swept || self.weights(slot, mirror) != Weights::default();
+            tied.filter(is_neighbour).for_each(|slot| visit(position, slot));
             position += 1;
         }
     }

@@ -194,7 +194,8 @@ fn agrees_with_plain_runs(seed: u64, people: u64) -> usize {
             if all[0].is_full_run {
                 (*rows, *ranks) = Default::default();
             }
-            let (schema, expected) = (&schemas[number], catalog.run_plainly(&specs[number], &graph, usize::MAX).unwrap());
+            let (schema, expected) =
+                (&schemas[number], catalog.run_plainly(&specs[number], &graph, usize::MAX).unwrap());
             rows.retain(|id, _| expected.rows.contains_key(id));
             for publication in all.iter_mut().map(|held| &mut held.publications[number]) {
                 for home in 0..workers {
@@ -207,7 +208,9 @@ fn agrees_with_plain_runs(seed: u64, people: u64) -> usize {
                     assert_eq!(old.map_or(0, |old| old.0), change.old_rank);
                 }
             }
-            let wrong = Vec::from_iter(expected.rows.keys().chain(rows.keys()).filter(|id| rows.get(id) != expected.rows.get(id)).take(9));
+            let wrong = Vec::from_iter(
+                expected.rows.keys().chain(rows.keys()).filter(|id| rows.get(id) != expected.rows.get(id)).take(9),
+            );
             assert!(wrong.is_empty(), "seed {seed}, superstep {superstep}, {}: {wrong:?}", specs[number]);
             let mut ranking = Vec::from_iter(ranks.values().filter(|(rank, _)| *rank > 0));
             ranking.sort_by_key(|(rank, _)| Reverse(*rank));
