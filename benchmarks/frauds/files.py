@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fraud import add_fraud
 from honest import add_look_alikes, populate
+from mass_callers import add_mass_callers
 from week import HOUR, Label, Record, Week
 
 FIELDS = ["--duration", "duration", "--kind", "kind", "--imei", "imei", "--cell", "cell"]
@@ -30,10 +31,12 @@ def write_calls(path: Path, records: Iterable[Record]) -> None:
         writer.writerows(records)
 
 
-def generate(folder: Path, seed: int, size: int, careful: bool) -> Truth:
+def generate(folder: Path, seed: int, size: int, careful: bool, crowded: bool = False) -> Truth:
+    """A crowded week has many lawful mass callers, and a third of its flags are on those or on other honest people."""
     week = Week(seed)
     populate(week, size)
     add_look_alikes(week)
+    lawful = add_mass_callers(week) if crowded else []
     add_fraud(week, careful)
 
     def arrival(record: Record) -> int:
@@ -41,6 +44,9 @@ def generate(folder: Path, seed: int, size: int, careful: bool) -> Truth:
 
     arrivals = sorted(((arrival(record), record) for record in week.records), key=lambda pair: pair[0])
     flagged = set(week.random.sample(sorted(week.fraud), len(week.fraud) // 10))
+    if crowded:
+        mistakes = len(flagged) // 4
+        flagged |= {*week.random.sample(lawful, mistakes), *(week.stranger().number for _ in range(mistakes))}
     folder.mkdir(parents=True, exist_ok=True)
     write_calls(folder / "calls.csv", (record for _, record in arrivals))
     for name, numbers in (("flags.csv", flagged), ("outcomes.csv", set(week.fraud))):

@@ -7,7 +7,7 @@
 mod lanes;
 
 use crate::features::{self, Features};
-use crate::standing::{ALERT_SCORE, SCORE_MAX};
+use crate::standing::{ALERT_SCORE, POINTS_PER_LOG_ODDS, SCORE_MAX};
 
 pub(crate) const DEPTH: usize = 5;
 pub(crate) const LEAVES: usize = 1 << DEPTH;
@@ -21,6 +21,9 @@ pub(crate) struct Split {
     pub feature: u8,
     pub threshold: u8,
 }
+
+/// A split that nobody is above.
+pub(crate) const NO_SPLIT: Split = Split { feature: 0, threshold: u8::MAX };
 
 impl Split {
     #[inline]
@@ -75,6 +78,12 @@ pub(crate) fn points(trees: &[Tree], features: &Features) -> i32 {
 pub(crate) fn score(points: i32) -> u16 {
     let sum = i32::from(ALERT_SCORE) + points;
     sum.min(SLOW_SCORE + (sum - SLOW_SCORE) / 4).clamp(0, SCORE_MAX.into()) as u16
+}
+
+/// What a score stands for.
+pub(crate) fn log_odds(score: u16) -> f32 {
+    let sum = i32::from(score).max(SLOW_SCORE + 4 * (i32::from(score) - SLOW_SCORE));
+    (sum - i32::from(ALERT_SCORE)) as f32 / POINTS_PER_LOG_ODDS
 }
 
 /// Some trees, laid out for the quickest way that this processor has of asking them.

@@ -26,6 +26,7 @@ mod facts;
 mod features;
 mod fields;
 mod forest;
+mod lightgbm;
 mod model;
 mod network;
 mod program;
@@ -37,12 +38,13 @@ mod standing;
 mod subject;
 mod training;
 
+pub use lightgbm::{ImportError, ImportedRound, LIGHTGBM_BYTES_MAX};
 pub use model::{MODEL_BYTES_MAX, Model, ModelError};
 pub use network::Network;
 pub use program::Suspicion;
 pub use scorer::SuspicionScorer;
 pub use standing::ALERT_SCORE;
 pub use training::{
-    Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, Input, Labelled, NewAlert, Passes, Quality, Recall,
+    Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, FeatureRow, FlagRecall, Lesson, Method, Start, Input, Labelled, NewAlert, Passes, Quality, Recall,
     Signs, train_anew, train_for_fields,
 };

@@ -17,7 +17,7 @@ use crate::forest::{self, Audience, DEPTH, Forest, LEAVES, Split, Tree};
 /// The size of the largest file that can be a model.
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
 const ROUNDS_MAX: usize = 8;
-const TREES_MAX: usize = 256;
+pub(crate) const TREES_MAX: usize = 256;
 /// The digests of the models that earlier releases came with, which clusters go on running. They saw no real number.
 const RELEASED_MODELS: [&str; 3] = [
     "bebfba96210daf5dad0ff69a7639a2eb62dd06f690095da4e74b449a3bf72856",

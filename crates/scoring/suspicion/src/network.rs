@@ -39,6 +39,11 @@ pub(crate) struct Rule {
     pub suspects_round: Option<usize>,
 }
 
+impl Rule {
+    /// It serves for any model of the latest version that has more than one round.
+    pub const FIRST_ROUND: Self = Self { notable: NOTABLE_LEVEL, version: Version::Four, suspects_round: None };
+}
+
 /// One end of a contact. The definition cannot tell apart any calls that a byte cannot.
 #[derive(Clone, Copy)]
 pub(crate) struct Link {

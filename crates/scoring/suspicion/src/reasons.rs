@@ -3,6 +3,7 @@
 //! Two rounds can be worked out again from what is published: the first, which sees no levels, and the last. In each,
 //! the points by which a subscriber differs from an ordinary one are shared out among the features, and those are
 //! gathered into themes. The subscriber's own level is left out, since "it was suspect before" explains nothing.
+//! What that level and the rounds in between gave came from the same themes, so those share the score in proportion.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,7 +20,9 @@ use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::subject::Subject;
 use crate::{Model, stand_in};
 
-const REASONS_MAX: usize = 4;
+const REASONS_MAX: usize = 6;
+/// Themes are stretched to the score by at most this factor. Beyond it they would claim more than they have shown.
+const STRETCH_MAX: i32 = 4;
 /// A theme worth less changes the odds by under a third.
 const POINTS_MIN: i32 = 20;
 
@@ -77,6 +80,10 @@ impl<'a> Case<'a> {
     /// reason has whatever is needed for the points to add up to the score.
     pub fn reasons(&self, limit: usize) -> Vec<Reason> {
         let mut themes = Vec::from_iter(self.points_by_theme());
+        let (score, sum) = (i32::from(self.score()), themes.iter().map(|(_, points)| points).sum::<i32>());
+        if score > 0 && sum > 0 {
+            themes.iter_mut().for_each(|(_, points)| *points = *points * score.min(STRETCH_MAX * sum) / sum);
+        }
         themes.retain(|&(topic, points)| {
             let needs_contacts = matches!(topic, Topic::Contacts(theme) if theme != Theme::OwnFlag);
             points.abs() >= POINTS_MIN && !(needs_contacts && self.contacts.is_empty())
@@ -214,6 +221,17 @@ mod tests {
         let difference = forest::points(trees, &own) - forest::points(trees, &ordinary);
         assert!(difference > 0);
         assert_eq!(by_feature.iter().sum::<i32>(), 2 * difference);
+    }
+
+    #[test]
+    fn the_named_reasons_have_most_of_a_high_score() {
+        let model = Model::built_in();
+        for (accomplices, is_flagged, score) in [(0, false, 0), (3, false, 900), (6, true, 900), (20, false, 600)] {
+            let case = caller(&model, std::iter::repeat_n(Standing::new(99, is_flagged, false).after(score), accomplices));
+            let reasons = case.reasons(0);
+            let rest = reasons.iter().find(|it| it.text.starts_with("Smaller factors")).map_or(0, |it| it.points);
+            assert!(case.score() >= 500 && rest.abs() < i64::from(case.score()) / 8, "{reasons:?}");
+        }
     }
 
     #[test]

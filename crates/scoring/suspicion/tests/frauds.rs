@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_model::Window;
-use tidewater_suspicion::{ActivitiesBuilder, Evidence, Input, Labelled, Model, Network, Passes};
+use tidewater_suspicion::{ActivitiesBuilder, Evidence, Input, Labelled, Model, Network, Passes, Start};
 use tidewater_workload::{Camouflage, Records, START_TIME, Survey, Trade};
 
 fn network(Records { calls, flags, .. }: &Records) -> Network {
@@ -49,7 +49,7 @@ fn flags_and_outcomes_teach_a_fraud_that_the_built_in_model_does_not_know() {
     let [past, next] = [0, 1].map(week_of_drivers);
     let built_in = Model::built_in();
     let from_flags = past.evidence().tune(&built_in, Passes::Both, &|| {}).unwrap();
-    let from_outcomes = past.tune(&built_in, &|| {}).unwrap();
+    let from_outcomes = past.tune(&built_in, Start::Trees, &|| {}).unwrap();
     let recalls = [built_in, from_flags, from_outcomes].map(|it| next.quality(&it).recall_at_few_false_alarms.unwrap());
     assert!(recalls[1] > recalls[0] + 0.1 && recalls[2] > 0.9, "{recalls:?}");
 }

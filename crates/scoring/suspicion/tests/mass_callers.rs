@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_model::hash::mix_all;
 use tidewater_model::{CallKind, Edge, GivenFields, Time, Window};
-use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network};
+use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network, Start};
 use tidewater_workload::Society;
 
 /// No count of those whom a subscriber may have rung is seen above this.
@@ -195,7 +195,7 @@ fn training_cannot_teach_that_callers_who_redial_are_honest() {
         (0..40).map(move |nth| Edge { src, dst: (src + 1) << 32 | nth, weight: 1 + src as u32 / 40, time: 0 })
     };
     let network = Network::new((0..120).flat_map(calls).collect(), &[], &[]);
-    let model = Labelled::new(network, |id| id < 40).tune(&Model::built_in(), &|| {}).unwrap();
+    let model = Labelled::new(network, |id| id < 40).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
     assert_ne!(model, Model::built_in());
     let scores = [1, 2, 3, 8].map(|rings| score_of_burst(&model, 40, rings, GivenFields::default(), u64::MAX));
     assert!(scores.is_sorted(), "{scores:?}");
@@ -205,7 +205,7 @@ fn training_cannot_teach_that_callers_who_redial_are_honest() {
 fn training_cannot_teach_that_the_largest_callers_are_honest() {
     for (fraud_victims, lawful_victims) in [(20, 40), (150, 300)] {
         let victims = [[fraud_victims; 40].as_slice(), &[lawful_victims; 10]].concat();
-        let model = Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), &|| {}).unwrap();
+        let model = Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
         assert_ne!(model, Model::built_in());
         let scores = scores(&model, 1);
         assert_never_falls(&scores);

@@ -2,7 +2,7 @@
 
 use tidewater_model::hash::mix;
 use tidewater_model::{Edge, VertexId};
-use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, ModelError, Network, Passes, Signs};
+use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, ModelError, Network, Passes, Signs, Start};
 
 const PEOPLE: u64 = 6_000;
 
@@ -67,7 +67,7 @@ fn the_report_shows_chance_when_a_coin_chooses_the_fraud() {
             }
         }
         let labelled = Labelled::new(Network::new(scene.edges, &[], &[]), |id| fraud.binary_search(&id).is_ok());
-        labelled.trial(&Model::built_in(), &|| {}).unwrap().alert_precision.unwrap()
+        labelled.trial(&Model::built_in(), Start::Trees, &|| {}).unwrap().alert_precision.unwrap()
     };
     let precisions = [0, 1, 2].map(precision);
     assert!(precisions.iter().sum::<f64>() / 3.0 < 0.7, "{precisions:?}");
@@ -89,7 +89,7 @@ fn cleared_numbers_teach_and_earn_the_model_no_credit() {
     let (edges, _, agents) = week(2);
     let next = Network::new(edges, &[], &[]);
     assert!(alerts(&next, &Model::built_in(), &agents) > agents.len() / 2);
-    assert!(alerts(&next, &labelled.tune(&Model::built_in(), &|| {}).unwrap(), &agents) < agents.len() / 10);
+    assert!(alerts(&next, &labelled.tune(&Model::built_in(), Start::Trees, &|| {}).unwrap(), &agents) < agents.len() / 10);
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn hubs_are_learned_from() {
         (Network::new(scene.edges, &[], &[]), fraud, lawful)
     };
     let (network, fraud, _) = week(1);
-    let model = Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), &|| {}).unwrap();
+    let model = Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
     let (next, fraud, lawful) = week(2);
     assert_eq!(alerts(&next, &Model::built_in(), &lawful), 12);
     assert_eq!([&fraud, &lawful].map(|hubs| alerts(&next, &model, hubs)), [12, 0]);

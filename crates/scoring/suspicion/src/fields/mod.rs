@@ -183,7 +183,7 @@ impl FieldFeatures {
 
 /// Exact up to 16, and in eight steps for each doubling from there.
 #[inline]
-fn scaled(count: u64) -> u8 {
+pub(crate) fn scaled(count: u64) -> u8 {
     let dropped = (u64::BITS - count.leading_zeros()).saturating_sub(4);
     (8 * u64::from(dropped) + (count >> dropped)).min(u8::MAX.into()) as u8
 }

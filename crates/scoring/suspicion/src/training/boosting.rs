@@ -6,9 +6,9 @@
 use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
-use super::monotone::{self, Scope};
-use crate::features::{FEATURES, Features};
-use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
+use super::monotone::{self, Change};
+use crate::features::FEATURES;
+use crate::forest::{Audience, DEPTH, LEAVES, NO_SPLIT, Split, Tree};
 use crate::network::TASK_MIN;
 use crate::standing::POINTS_PER_LOG_ODDS;
 
@@ -19,30 +19,48 @@ const STEP_MAX: f32 = 2.5;
 const POINTS_FLOOR: i32 = -640;
 /// So many features are summed in one pass. Most examples have the same value, so with one each sum waits for the last.
 const LANES: usize = 4;
-/// A split that nobody is above.
-const NO_SPLIT: Split = Split { feature: 0, threshold: u8::MAX };
 
-/// What is known of a subscriber, as the chance of seeing that if they are fraud and if they are honest.
+/// What is known of a subscriber.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Label {
-    pub if_fraud: f32,
-    pub if_honest: f32,
+    pub target: Target,
     /// How many subscribers it stands for.
     pub weight: f32,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Target {
+    /// The chance of seeing what was seen, if it is fraud and if it is honest.
+    Seen { if_fraud: f32, if_honest: f32 },
+    /// The chance that it is fraud.
+    Chance(f32),
+}
+
 impl Label {
     pub fn certain(is_fraud: bool, weight: f32) -> Self {
-        Self { if_fraud: is_fraud.into(), if_honest: (!is_fraud).into(), weight }
+        Self { target: Target::Chance(is_fraud.into()), weight }
     }
 
     pub fn suggests_fraud(self) -> bool {
-        self.if_fraud > self.if_honest
+        match self.target {
+            Target::Seen { if_fraud, if_honest } => if_fraud > if_honest,
+            Target::Chance(chance) => chance >= 0.5,
+        }
+    }
+
+    /// How much there may be to learn from it, from 0 to 1, if the trees so far give it so many points.
+    pub fn interest(self, points: i32) -> f32 {
+        match self.target {
+            _ if self.suggests_fraud() => 1.0,
+            Target::Seen { .. } => chance(points),
+            Target::Chance(known) => known.max(chance(points)),
+        }
     }
 }
 
-pub(super) struct Example {
-    pub features: Features,
+/// A teacher's examples are wider than a model's.
+pub(super) struct Example<const WIDTH: usize = FEATURES> {
+    pub features: [u8; WIDTH],
     pub label: Label,
     /// What the trees so far give it.
     pub points: i32,
@@ -50,7 +68,7 @@ pub(super) struct Example {
 
 /// How bold the trees are.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
+pub(super) struct Pace<'a> {
     /// How much of its Newton step a tree takes.
     pub rate: f32,
     /// How many of its splits a tree uses.
@@ -59,11 +77,14 @@ pub(super) struct Pace {
     pub ridge: f32,
     /// Whether leaves may give points. If not, they can only take some.
     pub gives_points: bool,
-    pub scope: Scope,
+    /// Whether each feature offers one threshold at random, and not its best. Few examples are then not learned by heart.
+    pub draws_thresholds: bool,
+    /// What no tree may take points for.
+    pub changes: &'a [Change],
 }
 
-impl Pace {
-    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0, gives_points: true, scope: Scope::MassCallers };
+impl Pace<'_> {
+    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0, gives_points: true, draws_thresholds: false, changes: &[Change::MoreCalls, Change::Flag, Change::HigherLevel] };
 }
 
 /// The loss's slope and curvature, summed over some examples.
@@ -74,9 +95,12 @@ struct Derivatives {
 }
 
 impl Derivatives {
-    fn of(Example { label, points, .. }: &Example) -> Self {
+    fn of<const WIDTH: usize>(Example { label, points, .. }: &Example<WIDTH>) -> Self {
         let before = chance(if label.suggests_fraud() { POINTS_FLOOR.max(*points) } else { *points });
-        let after = label.if_fraud * before / (label.if_fraud * before + label.if_honest * (1.0 - before));
+        let after = match label.target {
+            Target::Seen { if_fraud, if_honest } => if_fraud * before / (if_fraud * before + if_honest * (1.0 - before)),
+            Target::Chance(chance) => chance,
+        };
         Self { slope: label.weight * (before - after), curvature: label.weight * before * (1.0 - before) }
     }
 
@@ -110,12 +134,26 @@ type Histogram = [Derivatives; 256];
 /// One feature of every example.
 struct Column {
     values: Vec<u8>,
-    highest: u8,
+    /// The values that occur, ascending.
+    seen: Vec<u8>,
+}
+
+impl Column {
+    fn new(values: Vec<u8>) -> Self {
+        let mut occurs = [false; 256];
+        values.iter().for_each(|&value| occurs[usize::from(value)] = true);
+        Self { values, seen: (0..=u8::MAX).filter(|&value| occurs[usize::from(value)]).collect() }
+    }
+
+    /// Those that divide the examples.
+    fn thresholds(&self) -> &[u8] {
+        self.seen.split_last().map_or(&[], |(_, lower)| lower)
+    }
 }
 
 /// Adds trees to `trees` until there are `count`. They ask about a feature only if it `is_allowed`.
-pub(super) fn boost(
-    mut examples: Vec<Example>,
+pub(super) fn boost<const WIDTH: usize>(
+    mut examples: Vec<Example<WIDTH>>,
     trees: &mut Vec<Tree>,
     count: usize,
     pace: Pace,
@@ -123,11 +161,9 @@ pub(super) fn boost(
     is_allowed: &[bool],
 ) {
     let column = |feature: usize| {
-        let values =
-            Vec::from_iter(examples.iter().map(|example| example.features[feature] * u8::from(is_allowed[feature])));
-        Column { highest: values.iter().copied().max().unwrap_or(0), values }
+        Column::new(examples.iter().map(|example| example.features[feature] * u8::from(is_allowed[feature])).collect())
     };
-    let columns: Vec<_> = (0..FEATURES).into_par_iter().map(column).collect();
+    let columns: Vec<_> = (0..WIDTH).into_par_iter().map(column).collect();
     while trees.len() < count {
         let derivatives: Vec<_> = examples.par_iter().with_min_len(TASK_MIN).map(Derivatives::of).collect();
         let (tree, leaf_of) = grow(&columns, &derivatives, pace, mix_all([trees.len() as u64, examples.len() as u64]));
@@ -141,12 +177,17 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     let mut chosen = Vec::new();
     let mut leaf_of = vec![0_u8; derivatives.len()];
     for depth in 0..pace.depth {
-        let is_drawn = |feature: usize| mix_all([seed, depth as u64, feature as u64]).is_multiple_of(2);
-        let features = Vec::from_iter((0..FEATURES).filter(|&it| columns[it].highest > 0 && is_drawn(it)));
+        let draw = |feature: usize| mix_all([seed, depth as u64, feature as u64]) as usize;
+        let is_drawn = |&feature: &usize| !columns[feature].thresholds().is_empty() && draw(feature).is_multiple_of(2);
+        let features = Vec::from_iter((0..columns.len()).filter(is_drawn));
+        let thresholds = |feature: usize| match columns[feature].thresholds() {
+            all if pace.draws_thresholds => &all[draw(feature) / 2 % all.len()..][..1],
+            all => all,
+        };
         let best_of = |features: &[usize]| {
             let together = std::array::from_fn(|lane| &columns[features[lane % features.len()]]);
             let each = features.iter().zip(histograms(together, 1 << depth, &leaf_of, derivatives));
-            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], &chosen, sums, pace)))
+            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], thresholds(it), &chosen, sums, pace)))
         };
         let candidates: Vec<_> = features.par_chunks(LANES).flat_map_iter(best_of).collect();
         let split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
@@ -167,7 +208,7 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
 /// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule
 /// are pooled and take one step together, the worst pair first.
 fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES], pace: Pace) -> [f32; LEAVES] {
-    let moves = monotone::moves(splits, pace.scope);
+    let moves = monotone::moves(splits, pace.changes);
     let mut pool_of: [usize; LEAVES] = std::array::from_fn(|leaf| leaf);
     loop {
         let steps = pool_of.map(|pool| sums[pool].step(pace));
@@ -201,11 +242,12 @@ fn histograms(
 fn best_split(
     feature: u8,
     column: &Column,
+    thresholds: &[u8],
     earlier: &[Split],
     mut histograms: Vec<Histogram>,
     pace: Pace,
 ) -> (f32, Split) {
-    let highest = usize::from(column.highest);
+    let highest = column.seen.last().copied().map_or(0, usize::from);
     for histogram in &mut histograms {
         (1..=highest).for_each(|value| histogram[value].add(histogram[value - 1]));
     }
@@ -218,9 +260,9 @@ fn best_split(
         sums
     };
     // Constraints can only lower a gain, so most thresholds are ruled out by their gain without any.
-    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>();
-    let mut bounds = Vec::from_iter((0..=column.highest).map(|threshold| (bound(threshold), threshold)));
-    // The sort is stable, so the first of equal thresholds wins, which is a value that was seen.
+    let bound = |threshold| sums_at(threshold)[..2 * histograms.len()].iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>();
+    let mut bounds = Vec::from_iter(thresholds.iter().map(|&threshold| (bound(threshold), threshold)));
+    // The sort is stable, so the first of equal thresholds wins.
     bounds.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut best = (f32::MIN, NO_SPLIT);
     for (bound, threshold) in bounds {
@@ -241,6 +283,7 @@ fn best_split(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::features::Features;
     use crate::forest;
 
     #[test]
@@ -250,7 +293,7 @@ mod tests {
             Example { features, label: Label::certain(features[3] > 200 && features[40] <= 90, 1.0), points: 0 }
         };
         let mut trees = Vec::new();
-        let pace = Pace { rate: 0.4, depth: DEPTH, ..Pace::USUAL };
+        let pace = Pace { rate: 0.4, depth: DEPTH, changes: &[], ..Pace::USUAL };
         boost((0..4_000).map(example).collect(), &mut trees, 10, pace, Audience::Everyone, &[true; FEATURES]);
         let unseen = (4_000..5_000).map(example);
         assert!(

@@ -3,8 +3,8 @@
 use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
-use super::boosting::{self, Example, Label, Pace, chance};
-use super::monotone::Scope;
+use super::boosting::{self, Example, Label, Pace};
+use super::monotone::Change;
 use crate::forest::{Audience, Forest};
 use crate::network::{Rule, TASK_MIN};
 use crate::standing::{NOTABLE_LEVEL_IN_TRAINING, Standing};
@@ -27,7 +27,7 @@ pub(super) struct View<'a> {
 pub(super) struct Recipe<'a> {
     /// How many trees each round gains. The last number serves for any further rounds.
     pub trees: &'a [usize],
-    pub pace: Pace,
+    pub pace: Pace<'a>,
     /// Of the subscribers that the trees already get right, about so many stand for the rest.
     pub easy_examples: usize,
     /// The examples are drawn again after so many new trees, which will have changed which are hard.
@@ -35,15 +35,17 @@ pub(super) struct Recipe<'a> {
     /// Whom the new trees are for. By default that is everyone, but networks without activities say nothing of
     /// subscribers that have one.
     pub audience: Option<Audience>,
-    /// With fields, every round but the last gives so many points more than were fitted. Trees that know one week well
+    /// Without fields and with them, every round but the last gives so many points more than were fitted. Trees that know one week well
     /// would otherwise take doubtful cases to 0 early, where they all tie and are never scored again.
-    pub head_start: i16,
+    pub head_start: [i16; 2],
+    /// Whether the model is for the time zone of its examples, and so may ask about hours in UTC.
+    pub knows_zone: bool,
 }
 
 impl Recipe<'_> {
     /// What the recipes for one team's network have in common.
     pub const TUNING: Self =
-        Self { trees: &[], pace: Pace::USUAL, easy_examples: 100_000, redraws: &[12], audience: None, head_start: 48 };
+        Self { trees: &[], pace: Pace::USUAL, easy_examples: 20_000, redraws: &[12], audience: None, head_start: [0, 48], knows_zone: true };
 }
 
 /// Is called after each round that has been fitted, from any thread.
@@ -55,11 +57,16 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
         Rule { notable: NOTABLE_LEVEL_IN_TRAINING, version: base.version(), suspects_round: Some(base.rounds()) };
     let has_fields = views.iter().any(|view| view.network.activities() > 0);
     let audience = recipe.audience.unwrap_or(if has_fields { Audience::Everyone } else { Audience::WithoutFields });
-    let scope = if audience == Audience::WithoutFields { Scope::MassCallers } else { Scope::Everyone };
-    let pace = Pace { scope, ..recipe.pace };
-    let is_allowed = Vec::from_iter(features::names().iter().map(|it| scope.allows(it)));
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
+        // The last round's levels carry no label, and it finds more if it may read others' levels either way.
+        let binds = |&change: &Change| change != Change::HigherLevel || round < base.rounds();
+        let changes = Vec::from_iter(recipe.pace.changes.iter().copied().filter(binds));
+        let pace = Pace { changes: &changes, ..recipe.pace };
+        let allows = |feature: &String| {
+            changes.iter().all(|it| it.allows(feature)) && (recipe.knows_zone || !feature.starts_with("utc_"))
+        };
+        let is_allowed = Vec::from_iter(features::names().iter().map(allows));
         let mut trees = base.trees(round).to_vec();
         let (had, added) = (trees.len(), recipe.trees[round.min(recipe.trees.len()) - 1]);
         for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain((added > 0).then_some(added)) {
@@ -69,8 +76,8 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
             }
         }
         if round < base.rounds() {
-            if let Some(last) = trees[had..].last_mut().filter(|_| has_fields) {
-                last.leaves = last.leaves.map(|points| points + recipe.head_start);
+            if let Some(last) = trees[had..].last_mut() {
+                last.leaves = last.leaves.map(|points| points + recipe.head_start[usize::from(has_fields)]);
             }
             views.par_iter_mut().for_each(|view| drop(view.network.advance(round, rule, &trees, &mut view.standings)));
         }
@@ -95,8 +102,7 @@ fn examples(
         let features = view.network.features(round, rule, subscriber, &view.standings);
         let features = features.filter(|it| audience.includes(features::has_fields(it)))?;
         let points = forest.points(&features);
-        let error = if label.suggests_fraud() { 1.0 } else { chance(points) };
-        let share = (error / ERROR_ALWAYS_DRAWN).max(easy_share).min(1.0);
+        let share = (label.interest(points) / ERROR_ALWAYS_DRAWN).max(easy_share).min(1.0);
         let draw =
             mix_all([number, round, forest.trees().len(), subscriber].map(|it| it as u64)) as f32 / u64::MAX as f32;
         (draw <= share).then_some(Example { features, label: Label { weight: label.weight / share, ..label }, points })

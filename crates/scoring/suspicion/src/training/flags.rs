@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use tidewater_model::hash::mix;
 
 use super::blocks::Blocks;
-use super::boosting::{Label, Pace, chance};
+use super::boosting::{Label, Pace, Target, chance};
 use super::cases::Cases;
 use super::fitting::{Progress, Recipe, View, fit};
 use super::quality::{Tally, share};
@@ -25,9 +25,9 @@ use super::{Evidence, FOLDS};
 use crate::{ALERT_SCORE, Model, ModelError};
 
 /// The last round gets most, since it has the last word, and the built-in trees there may have to be undone.
-const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 24, 24, 48], ..Recipe::TUNING };
+const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 48], ..Recipe::TUNING };
 const SECOND_PASS: Recipe =
-    Recipe { trees: &[24, 24, 16, 16, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
+    Recipe { trees: &[24, 24, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
 /// They go into the last round alone, where no level can carry their effect to anyone else.
 const CORRECTION_TREES: usize = 24;
 const CORRECTION_PACE: Pace = Pace { rate: 0.5, ridge: 5.0, gives_points: false, ..Pace::USUAL };
@@ -80,8 +80,6 @@ pub struct Signs {
     /// The average precision among those who have a flagged contact. Honest groups with a mistaken flag have no more
     /// to find, so this falls if they score as high as rings.
     pub finds_flags_near_flags: Option<f64>,
-    /// The same with every flag hidden, which stands for rings that have none.
-    pub finds_flags_by_shape: Option<f64>,
     /// How many score [`ALERT_SCORE`] or more.
     pub alerts: f64,
     /// The share of those who are flagged. Honest groups have fewer flags than rings, so alerts on them lower it.
@@ -122,7 +120,6 @@ impl Signs {
 struct Tallies {
     all: [Tally; 2],
     near_flags: [Tally; 2],
-    by_shape: [Tally; 2],
     cleared: Tally,
 }
 
@@ -138,7 +135,6 @@ impl Tallies {
             } else {
                 finds(&self.near_flags)
             },
-            finds_flags_by_shape: finds(&self.by_shape),
             alerts,
             flagged_alerts: share(self.all[1].alerts(), alerts),
             cleared_alerts: share(self.cleared.alerts(), self.cleared.total()),
@@ -180,42 +176,50 @@ impl Evidence {
     /// The signs of each of [`Passes::ALL`], before the correction. Each fold of the network is scored by models that learned from the others.
     /// It calls `progress` after each round of both passes, for each of [`FOLDS`].
     pub fn trial(&self, base: &Model, progress: Progress) -> Result<[Signs; 3], ModelError> {
-        let folds = Blocks::new(&self.network, |_| false).folds(FOLDS);
+        Ok(self.trial_of_passes(base, &Blocks::new(&self.network, |_| false).folds(FOLDS), progress)?.0)
+    }
+
+    /// The same, and the scores that the signs are of.
+    pub(super) fn trial_of_passes(
+        &self,
+        base: &Model,
+        folds: &[u8],
+        progress: Progress,
+    ) -> Result<([Signs; 3], [Vec<u16>; 3]), ModelError> {
         let without = |fold: u8| {
             let is_taught = |subscriber: usize| folds[subscriber] != fold;
             let first = self.pass(Passes::First, base.clone(), &is_taught, progress)?;
-            Ok([first.clone(), self.pass(Passes::Both, first, &is_taught, progress)?])
+            let both = self.pass(Passes::Both, first.clone(), &is_taught, progress)?;
+            Ok([first, both].map(|model| self.scores_with_own_flag_hidden(&model)))
         };
         let by_fold = (0..FOLDS).into_par_iter().map(without).collect::<Result<Vec<_>, ModelError>>()?;
-        let mut tallies: [Tallies; 3] = Default::default();
-        self.tally(base, |_| true, &mut tallies[0]);
-        for (fold, models) in (0..).zip(by_fold) {
-            for (model, tallies) in models.iter().zip(&mut tallies[1..]) {
-                self.tally(model, |subscriber| folds[subscriber] == fold, tallies);
-            }
-        }
-        Ok(tallies.map(Tallies::signs))
+        let held_out =
+            |pass: usize| folds.iter().enumerate().map(|(it, &fold)| by_fold[usize::from(fold)][pass][it]).collect();
+        let scores = [self.scores_with_own_flag_hidden(base), held_out(0), held_out(1)];
+        Ok((scores.each_ref().map(|scores| self.tally(scores, |_| true).signs()), scores))
     }
 
-    fn tally(&self, model: &Model, is_judged: impl Fn(usize) -> bool, tallies: &mut Tallies) {
-        let network = &self.network;
-        let by_shape = network.scores_from(model, network.standings(|_| true));
-        for part in 0..PARTS {
-            let standings = network.standings(|subscriber| part_of(subscriber) == part);
-            let scores = network.scores_from(model, standings.clone());
-            for subscriber in (0..scores.len()).filter(|&it| part_of(it) == part && is_judged(it)) {
-                let (score, weight) = (scores[subscriber], self.weight(subscriber));
-                let kind = usize::from(network.is_flagged(subscriber));
-                tallies.all[kind].add(score, weight);
-                tallies.by_shape[kind].add(by_shape[subscriber], weight);
-                if network.links(subscriber).iter().any(|link| standings[link.other()].is_flagged()) {
-                    tallies.near_flags[kind].add(score, weight);
-                }
-                if network.is_cleared(subscriber) {
-                    tallies.cleared.add(score, weight);
-                }
+    /// Each subscriber's score while the flags of its own part are hidden.
+    pub(super) fn scores_with_own_flag_hidden(&self, model: &Model) -> Vec<u16> {
+        let hiding = |part| self.network.scores_from(model, self.network.standings(|it| part_of(it) == part));
+        let by_part = Vec::from_iter((0..PARTS).map(hiding));
+        (0..self.network.ids().len()).map(|it| by_part[part_of(it) as usize][it]).collect()
+    }
+
+    fn tally(&self, scores: &[u16], is_judged: impl Fn(usize) -> bool) -> Tallies {
+        let (network, mut tallies) = (&self.network, Tallies::default());
+        for (subscriber, &score) in scores.iter().enumerate().filter(|&(it, _)| is_judged(it)) {
+            let (weight, kind) = (self.weight(subscriber), usize::from(network.is_flagged(subscriber)));
+            tallies.all[kind].add(score, weight);
+            let is_seen_flag = |other: usize| network.is_flagged(other) && part_of(other) != part_of(subscriber);
+            if network.links(subscriber).iter().any(|link| is_seen_flag(link.other())) {
+                tallies.near_flags[kind].add(score, weight);
+            }
+            if network.is_cleared(subscriber) {
+                tallies.cleared.add(score, weight);
             }
         }
+        tallies
     }
 
     fn pass(
@@ -267,9 +271,7 @@ impl Evidence {
     /// The share of fraud that is flagged, from the flags that a model's surest alerts turn out to have. Too high a
     /// guess would leave the order of the scores as it is, but bring most of the fraud below the alert's score.
     fn flagged_share(&self, model: &Model, is_taught: impl Fn(usize) -> bool) -> f32 {
-        let mut tallies = Tallies::default();
-        self.tally(model, is_taught, &mut tallies);
-        let [unflagged, flagged] = &tallies.all;
+        let [unflagged, flagged] = &self.tally(&self.scores_with_own_flag_hidden(model), is_taught).all;
         if flagged.alerts() < FLAGS_FOUND_MIN {
             return USUAL_FLAGGED_SHARE;
         }
@@ -292,7 +294,7 @@ impl Evidence {
 /// The label of one who has a mark or has none, given the shares of the fraud and of the honest who have it.
 fn marked(is_marked: bool, [of_fraud, of_honest]: [f32; 2], weight: f32) -> Label {
     let seen = |share: f32| if is_marked { share } else { 1.0 - share };
-    Label { if_fraud: seen(of_fraud), if_honest: seen(of_honest.min(0.1)), weight }
+    Label { target: Target::Seen { if_fraud: seen(of_fraud), if_honest: seen(of_honest.min(0.1)) }, weight }
 }
 
 fn part_of(subscriber: usize) -> u64 {

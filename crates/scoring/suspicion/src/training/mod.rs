@@ -1,13 +1,13 @@
 //! Making models: from nothing, from one network's outcomes, or from its flags alone.
 //!
 //! ```
-//! use tidewater_suspicion::{Evidence, Labelled, Model, Network, Passes};
+//! use tidewater_suspicion::{Evidence, Labelled, Model, Network};
 //! use tidewater_workload::{Model as Workload, Share, World};
 //!
 //! let world = World::new(Workload::new(40_000, 1))?;
 //! let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
 //! let evidence = Evidence::from(network);
-//! let model = evidence.tune(&Model::built_in(), Passes::Both, &|| {})?;
+//! let model = evidence.learn(&Model::built_in(), &Model::built_in(), None, &|| {})?.model;
 //!
 //! let truth = Labelled::new(evidence, |id| world.ring_of(id).is_some());
 //! assert!(truth.quality(&model).with_flag.found > Some(0.8));
@@ -23,18 +23,28 @@ mod fitting;
 mod flags;
 mod monotone;
 mod outcomes;
+mod profiles;
 mod quality;
+mod ranking;
+mod table;
+mod teacher;
+mod methods;
 mod sample;
 
-use tidewater_model::hash::Map;
+use std::num::NonZeroU64;
+
+use tidewater_model::hash::{Map, mix};
 use tidewater_model::{Edge, VertexId};
 use tidewater_programs::Prefixes;
 
 pub use self::activities::{Activities, ActivitiesBuilder, Input};
 pub use self::built_in::{train_anew, train_for_fields};
 pub use self::flags::{Passes, Signs};
-pub use self::outcomes::Labelled;
+pub use self::methods::{FlagRecall, Lesson, Method};
+pub use self::outcomes::{Labelled, Start};
+pub use self::table::FeatureRow;
 pub use self::quality::{Quality, Recall};
+use crate::forest::Audience;
 use crate::{ALERT_SCORE, Model, Network};
 
 /// A trial divides a network into so many folds, and trains a model without each.
@@ -47,6 +57,8 @@ pub struct Evidence {
     network: Network,
     /// For a sample, how many subscribers each stands for. Those at 0 are there only as others' contacts.
     weights: Option<Vec<f32>>,
+    /// For each subscriber, a hash of the cells that it has used. It is empty if the calls have no fields.
+    sites: Vec<Option<NonZeroU64>>,
 }
 
 /// A subscriber who is an alert only since training.
@@ -82,7 +94,7 @@ impl AlertChanges {
 
 impl From<Network> for Evidence {
     fn from(network: Network) -> Self {
-        Self { network, weights: None }
+        Self { network, weights: None, sites: Vec::new() }
     }
 }
 
@@ -102,7 +114,14 @@ impl Evidence {
     pub fn with_fields(self, fields: Option<(ActivitiesBuilder, &Prefixes)>) -> Self {
         let Some((builder, costly)) = fields else { return self };
         let activities = builder.finish();
-        Self { network: self.network.with_activities(costly, |id| activities.get(id)), ..self }
+        let site = |&id| NonZeroU64::new(activities.get(id).cells().fold(0, |site, cell| site ^ mix(!cell.value)));
+        let sites = self.network.ids().iter().map(site).collect();
+        Self { network: self.network.with_activities(costly, |id| activities.get(id)), sites, ..self }
+    }
+
+    /// Its calls and marks.
+    pub fn network(&self) -> &Network {
+        &self.network
     }
 
     /// Whether any subscriber has an activity.
@@ -168,6 +187,18 @@ impl Evidence {
         }
         alerts.reverse();
         alerts
+    }
+
+    /// A model that knows nothing of subscribers like these. If their calls have no fields, it keeps the trees that
+    /// `base` has for those whose calls have some.
+    fn blank(&self, base: &Model) -> Model {
+        let audience = if self.has_fields() { Audience::Everyone } else { Audience::WithoutFields };
+        let round = |round: usize| {
+            let kept = base.trees(round).iter().filter(|it| !self.has_fields() && it.audience == Audience::WithFields);
+            kept.cloned().chain([built_in::prior(round - 1, audience)]).collect()
+        };
+        let model = Model::new(base.version(), (1..=base.rounds()).map(round).collect());
+        model.expect("it is no larger than the base").with_costly(base.costly().clone())
     }
 
     /// How many subscribers one stands for, unless it is not to be learned from.

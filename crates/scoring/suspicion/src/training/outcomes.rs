@@ -4,14 +4,31 @@ use rayon::prelude::*;
 use tidewater_model::VertexId;
 
 use super::blocks::Blocks;
-use super::boosting::Label;
+use super::boosting::{Label, Pace};
 use super::fitting::{Progress, Recipe, View, fit};
 use super::quality::{Quality, Tally};
 use super::{Evidence, FOLDS};
+use crate::forest::DEPTH;
 use crate::{Model, ModelError};
 
 /// What one network's outcomes add to a model.
-const TUNING: Recipe = Recipe { trees: &[48, 32, 24, 24, 32], redraws: &[8], ..Recipe::TUNING };
+const TUNING: Recipe = Recipe {
+    trees: &[96, 48, 96],
+    pace: Pace { depth: DEPTH, ridge: 10.0, draws_thresholds: true, ..Pace::USUAL },
+    redraws: &[6, 24, 56],
+    head_start: [64, 128],
+    ..Recipe::TUNING
+};
+const FROM_NOTHING: Recipe = Recipe { trees: &[200, 64, 224], pace: Pace { rate: 0.25, ..TUNING.pace }, ..TUNING };
+
+/// Where learning from outcomes begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With a model's trees, which know frauds that one network may lack.
+    Trees,
+    /// With none. Added trees cannot take back what a model gives for more calls, so that may do better.
+    Nothing,
+}
 
 /// A network with its outcomes. Its *rings* are the connected parts of the graph of its fraud.
 pub struct Labelled {
@@ -49,21 +66,34 @@ impl Labelled {
 
     /// How well [`Labelled::tune`] does on groups that it has not been told about. Each fold of the network is scored
     /// by a model that learned from the others. It calls `progress` after each round of each of [`FOLDS`] models.
-    pub fn trial(&self, base: &Model, progress: Progress) -> Result<Quality, ModelError> {
+    pub fn trial(&self, base: &Model, start: Start, progress: Progress) -> Result<Quality, ModelError> {
         let blocks = Blocks::new(&self.evidence.network, |subscriber| self.is_fraud[subscriber]);
         let folds = blocks.folds(FOLDS);
         let without = |fold: u8| {
             let is_taught = |subscriber: usize| folds[subscriber] != fold;
-            Ok(self.scores(&fit(self.views(1.0, &is_taught), base, TUNING, progress)?))
+            Ok(self.scores(&self.fit(base, start, &is_taught, progress)?))
         };
         let by_fold = (0..FOLDS).into_par_iter().map(without).collect::<Result<Vec<_>, ModelError>>()?;
         let scores = Vec::from_iter(folds.iter().enumerate().map(|(it, &fold)| by_fold[usize::from(fold)][it]));
         Ok(self.quality_of(&scores))
     }
 
-    /// Adds trees to a model, and calls `progress` after each round.
-    pub fn tune(&self, base: &Model, progress: Progress) -> Result<Model, ModelError> {
-        fit(self.views(1.0, &|_| true), base, TUNING, progress)
+    /// Fits a model with the rounds of `base`, and calls `progress` after each round.
+    pub fn tune(&self, base: &Model, start: Start, progress: Progress) -> Result<Model, ModelError> {
+        self.fit(base, start, &|_| true, progress)
+    }
+
+    fn fit(
+        &self,
+        base: &Model,
+        start: Start,
+        is_taught: &(dyn Fn(usize) -> bool + Sync),
+        progress: Progress,
+    ) -> Result<Model, ModelError> {
+        match start {
+            Start::Trees => fit(self.views(1.0, is_taught), base, TUNING, progress),
+            Start::Nothing => fit(self.views(1.0, is_taught), &self.evidence.blank(base), FROM_NOTHING, progress),
+        }
     }
 
     /// The network as it is, and with some weight as it would be without its true flags, where every ring is an

@@ -69,9 +69,9 @@ impl Evidence {
         })?;
 
         let edges = calls.weights.into_iter().map(|((src, dst), weight)| Edge { src, dst, weight, time: 0 });
-        let Self { network, .. } = Self::new(edges.collect(), flagged, cleared).with_fields(fields);
+        let Self { network, sites, .. } = Self::new(edges.collect(), flagged, cleared).with_fields(fields);
         let weights = network.ids().iter().map(|id| weights.get(id).copied().unwrap_or(0.0)).collect();
-        Ok(Self { network, weights: Some(weights) })
+        Ok(Self { network, weights: Some(weights), sites })
     }
 }
 
