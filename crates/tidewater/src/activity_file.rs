@@ -22,6 +22,12 @@ pub struct ActivityFile {
     activity: Option<PathBuf>,
 }
 
+impl From<PathBuf> for ActivityFile {
+    fn from(path: PathBuf) -> Self {
+        Self { activity: Some(path) }
+    }
+}
+
 impl ActivityFile {
     pub fn path(&self) -> Option<&Path> {
         self.activity.as_deref()

@@ -25,7 +25,7 @@ PAUSE_MAX_SECONDS = 1.0
 IDLE_CONNECTIONS_MAX = 16
 CLUSTER_HEADER = "Tidewater-Cluster"
 # The requests that need a pin.
-INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|export/|rings/|subscribers/id:\d+/)")
+INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|review|export/|rings/|subscribers/id:\d+/)")
 
 Query = Mapping[str, int | str | None]
 

@@ -231,6 +231,21 @@ class Suspects(Stamp, frozen=True):
     suspects: list[Profile]
 
 
+class ReviewItem(Profile, frozen=True, kw_only=True):
+    """One subscriber to review. `part` is `top`, `doubtful` or `alert`, and `callers` are among its `contacts`."""
+
+    part: str
+    contacts: int
+    callers: int
+    mass_caller: bool
+
+
+class Review(Stamp, frozen=True):
+    """A queue in which the three parts take turns."""
+
+    queue: list[ReviewItem]
+
+
 class Contact(Profile, frozen=True):
     """Someone whom a subscriber has called, or been called by."""
 

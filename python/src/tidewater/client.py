@@ -24,6 +24,7 @@ from .answers import (
     Found,
     Marked,
     Reasons,
+    Review,
     Rings,
     Rows,
     Screening,
@@ -235,6 +236,10 @@ class Client:
     def suspects(self, limit: int = 100) -> Suspects:
         """The unflagged subscribers with the highest scores."""
         return self._read(Suspects, "/v1/suspects", {"limit": limit})
+
+    def review(self, limit: int = 200) -> Review:
+        """The unmarked subscribers whose verdicts would teach a model most. Flag or clear each."""
+        return self._read(Review, "/v1/review", {"limit": limit})
 
     def ring(self, label: int, limit: int = 100) -> Community | None:
         """The members of the community with this label, and the calls among them."""

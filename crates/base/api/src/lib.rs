@@ -11,6 +11,7 @@ mod marks;
 mod problem;
 mod query;
 mod reads;
+mod review;
 mod rules;
 mod shadows;
 mod sources;
@@ -38,6 +39,7 @@ pub use reads::{
     Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Screening, Stamp, Stamped,
     Subscriber, Wanted,
 };
+pub use review::{REVIEW_ITEMS_USUAL, Review, ReviewItem, ReviewPart};
 pub use rules::{
     CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Standing, Standings,
 };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{
-    Community, Contact, Contacts, Edge, Found, MarkDetails, Member, Neighbourhood, Neighbourhoods, Suspects,
+    Community, Contact, Contacts, Edge, Found, MarkDetails, Member, Neighbourhood, Neighbourhoods, Review, ReviewItem, Suspects,
 };
 use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::{VertexId, Window};
@@ -15,7 +15,7 @@ use tidewater_programs::{ProgramSpec, Row, Schema};
 use tidewater_protocol::containment;
 use tidewater_protocol::results::{Selection, Stamp, VertexResult};
 
-use crate::{InquiryError, Json, Profile, ScoreSchema, Scorer, Scorers};
+use crate::{InquiryError, Json, Profile, ScoreSchema, Scorer, Scorers, review};
 
 /// How many members are explained at once. Each explanation is several round trips to the workers.
 const EXPLANATIONS_AT_ONCE: usize = 4;
@@ -74,6 +74,31 @@ impl Inquiry {
         let unmarked = self.highest_scores((self.mark_column, 0), limit).await?;
         let scoring = Vec::from_iter(unmarked.into_iter().filter(|result| self.row(result)[self.score_column] > 0));
         Ok(Suspects { suspects: scoring.iter().map(self.profiler(&scoring).await?).collect() })
+    }
+
+    /// The unmarked subscribers whose verdicts would teach most.
+    pub async fn review(&self, limit: usize) -> Result<Review<Profile>, InquiryError> {
+        let score = |result: &VertexResult| self.row(result)[self.score_column];
+        let mut pool = self.highest_scores((self.mark_column, 0), review::POOL_SIZE).await?;
+        let lowest = pool.get(review::POOL_SIZE - 1).map_or(0, score);
+        for probe in review::probes(lowest, self.names.score_max).into_iter().rev() {
+            pool.extend(self.highest_scores((self.score_column, probe), limit).await?);
+        }
+        pool.retain(|result| score(result) > 0 && self.row(result)[self.mark_column] == 0);
+        // Not every program gives a cleared number 0.
+        let cleared = self.pin.cleared_among(&Vec::from_iter(pool.iter().map(|result| result.id))).await?;
+        pool.retain(|result| !cleared.contains(&result.id));
+
+        let scores = Vec::from_iter(pool.iter().map(|result| (result.id, score(result))));
+        let chosen = review::choose(&scores, self.names.score_max, limit);
+        let pages = self.pin.contacts(&Vec::from_iter(chosen.iter().map(|&(at, _)| &pool[at])), 0, 0).await?;
+        let profile = self.profiler(&[]).await?;
+        let queue = chosen.into_iter().zip(pages).map(|((at, part), page)| {
+            let (contacts, callers) = (page.degree as u64, page.in_degree.into());
+            let mass_caller = review::is_mass_caller(contacts, callers);
+            ReviewItem { profile: profile(&pool[at]), part, contacts, callers, mass_caller }
+        });
+        Ok(Review { queue: queue.collect() })
     }
 
     /// A page of a subscriber's contacts.

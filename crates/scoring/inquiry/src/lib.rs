@@ -9,6 +9,7 @@ mod error;
 mod inquiry;
 mod profile;
 mod reasons;
+mod review;
 mod scorer;
 
 pub use activities::{activities, shared_handsets, unpacked};

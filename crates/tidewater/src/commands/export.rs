@@ -1,20 +1,25 @@
 //! `tidewater export`: a whole table of one superstep.
 
+mod features;
+
 use std::io::{ErrorKind, Write, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use anyhow::{Context, Result, ensure};
+use clap::builder::PossibleValuesParser;
 use tempfile::NamedTempFile;
 use tidewater_client::{Download, Export, ExportFormat, ExportOptions, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::Output;
 
+/// The one table that is made here, and not by a gateway.
+const FEATURES: &str = "features";
+
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// What to export
-    #[arg(value_parser = PossibleValuesParser::new(Export::ALL.map(Export::name)).try_map(table_named))]
-    table: Export,
+    #[arg(value_parser = PossibleValuesParser::new(Export::ALL.map(Export::name).into_iter().chain([FEATURES])))]
+    table: String,
     /// The file to write: Parquet if its name ends in .parquet, and otherwise CSV. By default, CSV on standard output
     #[arg(long, value_name = "FILE", required_if_eq("json", "true"))]
     out: Option<PathBuf>,
@@ -28,13 +33,19 @@ pub struct Arguments {
     output: Output,
     #[command(flatten)]
     connection: Connection,
+    #[command(flatten)]
+    features: features::Options,
 }
 
-fn table_named(name: String) -> Result<Export> {
-    Export::named(&name).context("there is no such table")
-}
-
-pub async fn run(Arguments { table, out, program, raw, output, connection }: Arguments) -> Result<()> {
+pub async fn run(Arguments { table, out, program, raw, output, connection, features }: Arguments) -> Result<()> {
+    let Some(table) = Export::named(&table) else {
+        ensure!(program.is_none() && !raw, "features are the learned score's, and take neither --program nor --raw");
+        let out = out.context("features are written as Parquet, so give --out FILE.parquet")?;
+        let (stamp, rows) = features::export(&connection.client()?, features, &out).await?;
+        let report = format!("Wrote the features of {rows} subscribers in superstep {} to {}.", stamp.superstep, out.display());
+        return output.print(&stamp, |_| report);
+    };
+    ensure!(features == features::Options::default(), "only `export features` takes those options");
     let format = if out.as_deref().is_some_and(is_parquet) { ExportFormat::Parquet } else { ExportFormat::Csv };
     let options = ExportOptions { program, format, raw, caps: table == Export::Activity, ..ExportOptions::default() };
     let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;

@@ -7,7 +7,7 @@ use tidewater_client::{Acknowledgement, Client, LOOKUP_IDS_MAX, MarkReason, Rese
 use tidewater_command::connection::Connection;
 use tidewater_command::fields::Region;
 use tidewater_command::output::Output;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Mark, RESERVED_IDS_MAX, VertexId};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Mark, Position, RESERVED_IDS_MAX, VertexId};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -37,19 +37,10 @@ pub async fn run(
 ) -> Result<()> {
     let client = connection.client()?;
     let ids = region.subscribers(&client, &numbers, file.as_deref()).await?;
-    ensure!(
-        (1..=RESERVED_IDS_MAX as usize).contains(&ids.len()),
-        "give from 1 to {RESERVED_IDS_MAX} subscribers at a time"
-    );
-    // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
-    let ReservedIds { source, first_seq } = client.reserve(ids.len() as u32).await?;
     let condition = Mark::STATES.into_iter().find(|(name, _)| only_if.as_deref() == Some(name));
     let change = |id| condition.map_or(change(id), |(_, expected)| change(id).only_if(expected));
-    let mut position = 0;
-    for (ids, seq) in ids.chunks(BATCH_UPDATES_MAX).zip((first_seq..).step_by(BATCH_UPDATES_MAX)) {
-        let batch = Batch::numbered(source.clone(), seq, ids.iter().copied().map(change));
-        position = client.mark(&batch, reason.as_deref().unwrap_or_default()).await?;
-    }
+    let changes = Vec::from_iter(ids.iter().copied().map(change));
+    let position = send(&client, &changes, reason.as_deref().unwrap_or_default()).await?;
     // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
     let effect = match client.status(Wanted::including(position)).await {
         Ok(status) => {
@@ -60,6 +51,21 @@ pub async fn run(
     };
     let scope = only_if.map(|state| format!(", for the numbers that were {state} at that point")).unwrap_or_default();
     output.print(&Acknowledgement { position }, |_| format!("Saved at position {position}{scope}; {effect}."))
+}
+
+/// Returns the position of the last batch, once all are durable.
+pub(super) async fn send(client: &Client, marks: &[Change], reason: &str) -> Result<Position> {
+    ensure!(
+        (1..=RESERVED_IDS_MAX as usize).contains(&marks.len()),
+        "give from 1 to {RESERVED_IDS_MAX} subscribers at a time"
+    );
+    // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
+    let ReservedIds { source, first_seq } = client.reserve(marks.len() as u32).await?;
+    let mut position = 0;
+    for (marks, seq) in marks.chunks(BATCH_UPDATES_MAX).zip((first_seq..).step_by(BATCH_UPDATES_MAX)) {
+        position = client.mark(&Batch::numbered(source.clone(), seq, marks.iter().copied()), reason).await?;
+    }
+    Ok(position)
 }
 
 /// Marks that meet no call often mean that the numbers were not read as they were meant. The marks are saved by now, so a

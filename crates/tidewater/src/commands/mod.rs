@@ -25,6 +25,8 @@ mod query;
 mod rebuild;
 mod restore;
 mod retire;
+mod model;
+mod review;
 mod rings;
 mod rule;
 mod run;
@@ -65,6 +67,8 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Show the most suspicious communities
     Rings(rings::Arguments),
+    /// Show the numbers to review next, or save the verdicts on them
+    Review(review::Arguments),
     /// Print a ring as evidence: its members, their calls and the reasons for their scores, as JSON
     Evidence(evidence::Arguments),
     /// Mark subscribers as known fraud
@@ -148,6 +152,9 @@ pub enum Command {
     Run(Box<run::Arguments>),
     /// Make a model for the learned score from calls, flags and known outcomes
     Train(Box<train::Arguments>),
+    /// Bring your own model for the learned score
+    #[command(subcommand)]
+    Model(model::Arguments),
     /// Run a whole cluster on this machine
     Up(Box<up::Arguments>),
     /// Write the settings, certificates and first tokens for a cluster of several machines
@@ -178,6 +185,7 @@ impl Command {
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),
             Self::Explain(arguments) => block_on(explain::run(arguments)),
+            Self::Review(arguments) => block_on(review::run(arguments)),
             Self::Rings(arguments) => block_on(rings::run(arguments)),
             Self::Evidence(arguments) => block_on(evidence::run(arguments)),
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
@@ -211,6 +219,7 @@ impl Command {
             Self::Judge(arguments) => judge::run(&arguments),
             Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Run(arguments) => run::run(*arguments, &catalog, &scorers),
+            Self::Model(arguments) => model::run(arguments),
             Self::Train(arguments) => train::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Init(arguments) => init::run(*arguments),

@@ -14,7 +14,7 @@ use tidewater_import::progress_bar;
 use tidewater_model::Window;
 use tidewater_programs::Prefixes;
 use tidewater_settings as settings;
-use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, Labelled, Model, Passes, Quality, Signs};
+use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, FlagRecall, Labelled, Lesson, Method, Model, Passes, Quality, Signs, Start};
 
 use self::files::TrainingFiles;
 use crate::activity_file::ActivityFile;
@@ -24,6 +24,9 @@ use crate::files::GraphFiles;
 const REVIEW_ROWS_MAX: usize = 200;
 /// So many dropped alerts are enough to show whether they were true.
 const DROPPED_ROWS_MAX: usize = 50;
+const METHODS: [(&str, Method); 3] = [("tuned", Method::Tuned(None)), ("fresh", Method::Fresh), ("blend", Method::Blend)];
+/// A model from nothing knows no fraud that these calls lack, so its recall must be so much higher to be chosen.
+const FRESH_GAIN_MIN: f64 = 0.01;
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("flags", |flags| flags.required(true)))]
@@ -33,7 +36,14 @@ pub struct Arguments {
     /// All the numbers that turned out to be fraud, in the same form. Without it, the flags alone are learned from
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
-    /// Make so many passes over the flags, whatever the trial shows. One is the cautious choice
+    /// Learn from the flags in this way, whatever the trial shows: by adding trees to the built-in model, from nothing,
+    /// or by a blend of the two
+    #[arg(long, value_parser = METHODS.map(|(name, _)| name), conflicts_with_all = ["outcomes", "passes"])]
+    method: Option<String>,
+    /// The model that is in use, to be judged beside the new one [default: the built-in one]
+    #[arg(long, value_name = "MODEL")]
+    served: Option<PathBuf>,
+    /// Add trees to the built-in model in so many passes over the flags. One is the cautious choice
     #[arg(long, value_name = "1|2", value_parser = 1..=2, conflicts_with = "outcomes")]
     passes: Option<i64>,
     /// For a network that is too large to hold: learn from so many subscribers at random, and from some of the flagged
@@ -59,9 +69,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { graph, outcomes, passes, sample, out, review, window, costly, activity, call_fields } = arguments;
+    let Arguments { graph, outcomes, method, served, passes, sample, out, review, window, costly, activity, call_fields } = arguments;
     let graph = graph.with_window(window, call_fields.into())?;
     let built_in = &costly.into_iter().fold(Model::built_in(), Model::with_costly);
+    let served = &served.map_or_else(|| Ok(built_in.clone()), |file| super::model::read(Some(&file)))?;
+    ensure!(served.costly() == built_in.costly() || !served.reads_fields(), "the served model needs --costly {}", served.costly());
+    let named = METHODS.into_iter().find(|(name, _)| method.as_deref() == Some(name)).map(|(_, method)| method);
+    let method = named.or(passes.map(|count| Method::Tuned(Some(Passes::ALL[count as usize]))));
     let review = review.unwrap_or_else(|| out.with_extension("review.csv"));
     // An analyst's verdicts may well be in the last review's file, and nothing could bring them back.
     let inputs = graph.paths()?.into_iter().chain(outcomes.clone()).chain(activity.path().map(PathBuf::from));
@@ -82,12 +96,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     if let Some(fraud) = fraud {
         let labelled = Labelled::new(evidence, |id| fraud.contains(&id));
-        write(labelled.evidence(), built_in, &from_outcomes(&labelled, built_in)?, &out, &review)?;
+        write(labelled.evidence(), built_in, &from_outcomes(&labelled, built_in, served)?, &out, &review)?;
     } else {
         write(
             &evidence,
             built_in,
-            &from_flags(&evidence, built_in, passes.map(|count| Passes::ALL[count as usize]))?,
+            &from_flags(&evidence, built_in, served, method)?,
             &out,
             &review,
         )?;
@@ -95,28 +109,55 @@ pub fn run(arguments: Arguments) -> Result<()> {
     bad_rows.into_outcome()
 }
 
-fn from_outcomes(labelled: &Labelled, built_in: &Model) -> Result<Model> {
+fn from_outcomes(labelled: &Labelled, built_in: &Model, served: &Model) -> Result<Model> {
     ensure!(labelled.fraud() > 0, "none of the outcomes is among these calls, so there is no fraud to learn from");
-    let progress = rounds_bar(built_in, usize::from(FOLDS) + 1)?;
-    let qualities = [labelled.quality(built_in), labelled.trial(built_in, &|| progress.inc(1))?];
-    let model = labelled.tune(built_in, &|| progress.inc(1))?.with_examples(&labelled.fraud_ids());
-    progress.finish_and_clear();
-    println!("{}", outcomes_report(qualities, labelled.evidence().is_sample()));
-    Ok(model)
+    let bar = rounds_bar(built_in, 2 * usize::from(FOLDS) + 1)?;
+    let progress = &|| bar.inc(1);
+    let tuned = labelled.trial(built_in, Start::Trees, progress)?;
+    let fresh = labelled.trial(built_in, Start::Nothing, progress)?;
+    let is_fresh = fresh.recall_at_few_false_alarms > tuned.recall_at_few_false_alarms.map(|it| it + FRESH_GAIN_MIN);
+    let model = labelled.tune(built_in, if is_fresh { Start::Nothing } else { Start::Trees }, progress)?;
+    bar.finish_and_clear();
+    println!("{}", outcomes_report([labelled.quality(served), tuned, fresh], is_fresh, labelled.evidence().is_sample()));
+    note_served(served, built_in);
+    Ok(model.with_examples(&labelled.fraud_ids()))
 }
 
-fn from_flags(evidence: &Evidence, built_in: &Model, wanted: Option<Passes>) -> Result<Model> {
+fn from_flags(evidence: &Evidence, built_in: &Model, served: &Model, wanted: Option<Method>) -> Result<Model> {
     ensure!(evidence.counts()[1] > 0, "no flagged number is among these calls; see --region and --outcomes");
-    let progress = rounds_bar(built_in, 2 * (usize::from(FOLDS) + 1))?;
-    let signs = evidence.trial(built_in, &|| progress.inc(1))?;
-    let chosen = Signs::choose(&signs);
-    let mut model = evidence.tune(built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
-    if model != Model::built_in() {
-        model = model.with_examples(&evidence.flagged_ids());
-    }
+    let progress = rounds_bar(built_in, Lesson::FITS_MAX)?;
+    let Lesson { model, method, recalls, signs } = evidence.learn(built_in, served, wanted, &|| progress.inc(1))?;
     progress.finish_and_clear();
-    println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, wanted.unwrap_or(chosen)));
-    Ok(model)
+    println!("{}", recalls_report(&recalls));
+    note_served(served, built_in);
+    match method {
+        Method::Tuned(passes) => {
+            let passes = passes.unwrap_or_else(|| Signs::choose(&signs));
+            println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, passes));
+        }
+        Method::Fresh => println!("The model is the fresh one. It knows only the kinds of fraud that have flags here."),
+        Method::Blend => println!("The model is the blend."),
+    }
+    Ok(if model == Model::built_in() { model } else { model.with_examples(&evidence.flagged_ids()) })
+}
+
+fn note_served(served: &Model, built_in: &Model) {
+    if served != built_in {
+        println!("If the served model has learned from some of these numbers, its figures are too high.");
+    }
+}
+
+fn recalls_report(recalls: &[FlagRecall; 4]) -> String {
+    let line = |name: &str, of: fn(&FlagRecall) -> f64| {
+        let [served, tuned, fresh, blend] = recalls.each_ref().map(|it| figure(Some(of(it)), 2));
+        [name.to_owned(), served, tuned, fresh, blend]
+    };
+    let lines = [
+        line("Among the highest thousandth of scores", |it| it.in_thousandth),
+        line("Among the highest hundredth", |it| it.in_hundredth),
+        line("Mean, among 1 to 16 times as many as are flagged", |it| it.mean),
+    ];
+    table(["Recall of hidden flags, in groups that were held out", "Served", "Tuned", "Fresh", "Blend"], lines)
 }
 
 fn rounds_bar(base: &Model, fits: usize) -> Result<ProgressBar> {
@@ -197,24 +238,26 @@ fn figure(share: Option<f64>, digits: usize) -> String {
     share.map_or("-".into(), |share| format!("{share:.digits$}"))
 }
 
-fn outcomes_report([built_in, trained]: [Quality; 2], is_sample: bool) -> String {
-    let line =
-        |name: String, of: fn(&Quality) -> Option<f64>| [name, figure(of(&built_in), 2), figure(of(&trained), 2)];
+fn outcomes_report([served, tuned, fresh]: [Quality; 3], is_fresh: bool, is_sample: bool) -> String {
+    let line = |name: String, of: fn(&Quality) -> Option<f64>| {
+        [name, figure(of(&served), 2), figure(of(&tuned), 2), figure(of(&fresh), 2)]
+    };
     let recall = |members: f64, rings| {
         let count = if is_sample { String::new() } else { format!(" of the {members:.0}") };
         format!("Recall at precision 0.9{count} in rings {rings}")
     };
     let lines = [
-        line(recall(built_in.with_flag.members, "with a flag"), |it| it.with_flag.found),
-        line(recall(built_in.without_flag.members, "without"), |it| it.without_flag.found),
+        line(recall(served.with_flag.members, "with a flag"), |it| it.with_flag.found),
+        line(recall(served.without_flag.members, "without"), |it| it.without_flag.found),
         line(format!("Precision at a score of {ALERT_SCORE}"), |it| it.alert_precision),
         line(format!("Recall at a score of {ALERT_SCORE}"), |it| it.alert_recall),
         line("Recall at one false alarm in a thousand".into(), |it| it.recall_at_few_false_alarms),
     ];
-    let is_worse =
-        trained.with_flag.found < built_in.with_flag.found || trained.without_flag.found < built_in.without_flag.found;
-    let warning = if is_worse { "\nTraining lowered a recall. The built-in model may serve you better." } else { "" };
-    table(["Unflagged subscribers, in groups that were held out", "Built in", "Trained"], lines) + warning
+    let (name, trained) = if is_fresh { ("fresh", fresh) } else { ("tuned", tuned) };
+    let is_worse = trained.with_flag.found < served.with_flag.found || trained.without_flag.found < served.without_flag.found;
+    let warning = if is_worse { " Training lowered a recall. The served model may suit you better." } else { "" };
+    let table = table(["Unflagged subscribers, in groups that were held out", "Served", "Tuned", "Fresh"], lines);
+    format!("{table}\nThe model is the {name} one.{warning}")
 }
 
 fn flags_report(signs: &[Signs; 3], is_sample: bool) -> String {
@@ -233,12 +276,11 @@ fn flags_report(signs: &[Signs; 3], is_sample: bool) -> String {
         line("Average precision in finding hidden flags", 3, &|it| it.finds_flags),
         line("The same by guessing", 3, &|it| it.chance),
         line("The same among contacts of flags", 3, &|it| it.finds_flags_near_flags),
-        line("The same with no flag in sight", 3, &|it| it.finds_flags_by_shape),
         alerts,
         line("Share of alerts that had a flag", 3, &|it| it.flagged_alerts),
         line("Share of cleared numbers that are alerts", 3, &|it| it.cleared_alerts),
     ];
-    table(["In groups that were held out", "Built in", "One pass", "Two passes"], lines)
+    table(["Tuning, in groups that were held out", "Built in", "One pass", "Two passes"], lines)
 }
 
 fn verdict(signs: &[Signs; 3], made: Passes) -> String {

@@ -143,6 +143,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/activities" => vec![json(ids(256))],
         "GET /v1/rings"
         | "GET /v1/suspects"
+        | "GET /v1/review"
         | "GET /v1/subscribers/{id}/contacts"
         | "GET /v1/subscribers/{id}/explanation"
         | "GET /v1/subscribers/{id}/ring"

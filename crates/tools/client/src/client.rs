@@ -20,7 +20,7 @@ use tidewater_api::{
     Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
     IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved, Interest, LogEnd, Marked,
     MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
-    ReservedIds, Retirement, Ring, Rings, Screening, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
+    ReservedIds, Retirement, Review, Ring, Rings, Screening, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
     SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
@@ -509,6 +509,11 @@ impl Client {
     pub async fn suspects(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Vec<Profile>>, Error> {
         let answer = self.session.read::<Suspects>("/v1/suspects", &[("limit", &limit.to_string())], wanted).await?;
         Ok(answer.map(|list| list.suspects))
+    }
+
+    /// The unmarked subscribers whose verdicts would teach a model most.
+    pub async fn review(&self, limit: usize, wanted: Wanted) -> Result<Stamped<Review>, Error> {
+        self.session.read("/v1/review", &[("limit", &limit.to_string())], wanted).await
     }
 
     /// A page of a subscriber's contacts. The first is `from` 0, and each says where the next starts.

@@ -9,7 +9,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use tidewater_api::{
     ACTIVITY_IDS_MAX, Activities, Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Marked,
-    NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects, Wanted,
+    NEIGHBOURS_MAX, Neighbourhoods, REVIEW_ITEMS_USUAL, Review, Stamped, Suspects, Wanted,
 };
 use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
@@ -183,6 +183,37 @@ pub async fn suspects(
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), shared.suspects(&score.open(&scorers, &shared)?, limit).await?))
+    };
+    pins.inquire(&account, moment, answer).await
+}
+
+/// How long a queue is.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct QueueLength {
+    /// How many to list, at most.
+    #[param(default = 200, minimum = 1, maximum = 1024)]
+    limit: Option<usize>,
+}
+
+/// The unmarked subscribers to review next
+///
+/// A third have the highest scores, a third are doubtful, and a third are drawn from the other alerts. Flag or clear
+/// each: `tidewater train` learns from both.
+#[utoipa::path(get, path = "/v1/review", tag = "Reads", params(QueueLength, Score, PinName, Wanted),
+    responses((status = OK, description = "The queue", body = Stamped<Review>)),
+)]
+pub async fn review(
+    State(pins): State<Arc<Pins>>,
+    State(scorers): State<Arc<Scorers>>,
+    Extension(account): Extension<Arc<Account>>,
+    Query(QueueLength { limit }): Query<QueueLength>,
+    Query(score): Query<Score>,
+    moment: Moment,
+) -> Result<Response, Refusal> {
+    let limit = Length { limit: limit.or(Some(REVIEW_ITEMS_USUAL)) }.checked()?;
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.review(limit).await?))
     };
     pins.inquire(&account, moment, answer).await
 }

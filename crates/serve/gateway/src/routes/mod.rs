@@ -67,6 +67,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(inquiries::neighbourhoods))
         .routes(routes!(inquiries::activities))
         .routes(routes!(inquiries::suspects))
+        .routes(routes!(inquiries::review))
         .routes(routes!(inquiries::contacts))
         .routes(routes!(inquiries::explanation))
         .routes(routes!(inquiries::mark))
