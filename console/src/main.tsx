@@ -12,6 +12,7 @@ import { OutcomesElsewhere } from "./investigate/marks";
 import { Investigate } from "./investigate/page";
 import { type Live, useFailure, useLive } from "./live";
 import { setRegion } from "./region";
+import { ReviewPage } from "./review/page";
 import { go, linkTo, type Route, route } from "./route";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
@@ -19,7 +20,7 @@ import { warningsOf } from "./warnings";
 import { setWindow } from "./window";
 
 /** The pages beside the investigation, each under the kind of its addresses. */
-const PAGES = { query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
+const PAGES = { review: "Review", query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
 
 function Console() {
   const state = useSignal(access);
@@ -89,6 +90,7 @@ function Pages() {
       )}
       <div class={status.error ? "pages outdated" : "pages"}>
         {investigation.current && <Investigate at={investigation.current} isHidden={!isInvestigating} />}
+        {at.kind === "review" && <ReviewPage />}
         {at.kind === "query" && <QueryPage sql={at.sql} programs={status.value?.programs ?? []} />}
         {at.kind === "path" && <PathPage key={at.hash} from={at.from} to={at.to} />}
         {at.kind === "cases" && <CasesPage id={at.id} />}

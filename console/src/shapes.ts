@@ -75,6 +75,13 @@ export interface Contacts {
   next: Id | null;
 }
 
+export interface ReviewItem extends Profile {
+  part: "top" | "doubtful" | "alert";
+  contacts: number;
+  callers: number;
+  mass_caller: boolean;
+}
+
 export interface Reason {
   text: string;
   points: number;

@@ -25,6 +25,10 @@ def test_the_learned_score_answers_the_same_questions(start: Callable[..., Clust
     assert [client.screen(number).score for number in (2, "2", 999_999)] == [subscriber.score, subscriber.score, 0]
     assert (ring.ring.size, ring.ring.flagged, contacts.degree) == (12, 0, 211)
     assert {suspect.id for suspect in client.suspects(12).suspects} == set(range(12))
+    first, *_ = client.review(3).queue
+    assert (first.part, first.contacts, first.mass_caller) == ("top", 211, True)
+    client.clear(first.id)
+    assert first.id not in {item.id for item in client.review().queue}
 
 
 def test_every_question_is_answered(client: Client) -> None:

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{
-    Community, Contact, Contacts, Edge, Found, MarkDetails, Member, Neighbourhood, Neighbourhoods, Review, ReviewItem, Suspects,
+    Community, Contact, Contacts, Edge, Found, MarkDetails, Member, Neighbourhood, Neighbourhoods, Review, ReviewItem,
+    Suspects,
 };
 use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::{VertexId, Window};

@@ -45,6 +45,6 @@ pub use program::Suspicion;
 pub use scorer::SuspicionScorer;
 pub use standing::ALERT_SCORE;
 pub use training::{
-    Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, FeatureRow, FlagRecall, Lesson, Method, Start, Input, Labelled, NewAlert, Passes, Quality, Recall,
-    Signs, train_anew, train_for_fields,
+    Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, FeatureRow, FlagRecall, Input, Labelled, Lesson,
+    Method, NewAlert, Passes, Quality, Recall, Signs, Start, train_anew, train_for_fields,
 };

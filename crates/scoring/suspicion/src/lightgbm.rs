@@ -37,7 +37,9 @@ pub enum ImportError {
     Round(String),
     #[error("a tree asks more than {DEPTH} questions; fit it with max_depth={DEPTH}")]
     Depth,
-    #[error("it needs more than the {TREES_MAX} trees of a round; fit fewer trees, or keep num_leaves to 6, which needs one each")]
+    #[error(
+        "it needs more than the {TREES_MAX} trees of a round; fit fewer trees, or keep num_leaves to 6, which needs one each"
+    )]
     Size,
     #[error("a leaf is worth more than {} points", i16::MAX)]
     Leaf,
@@ -104,7 +106,8 @@ impl<'a> Section<'a> {
         }
         let values: Vec<f64> = self.list("leaf_value")?;
         let (columns, thresholds) = (self.list::<usize>("split_feature")?, self.list::<f64>("threshold")?);
-        let (kinds, children) = (self.list::<u8>("decision_type")?, [self.list("left_child")?, self.list("right_child")?]);
+        let (kinds, children) =
+            (self.list::<u8>("decision_type")?, [self.list("left_child")?, self.list("right_child")?]);
         let lengths = [columns.len(), thresholds.len(), kinds.len(), children[0].len(), children[1].len()];
         let damaged = || ImportError::Damaged("a tree's nodes do not fit together".into());
         if lengths.iter().any(|length| length + 1 != values.len()) {
@@ -152,8 +155,12 @@ impl Part {
     /// The tree, and by how much each of its leaves was rounded.
     fn tree(&self) -> Result<(Tree, [f64; LEAVES]), ImportError> {
         let exact: [f64; LEAVES] = std::array::from_fn(|leaf| {
-            let is_above = |asked| self.questions.iter().position(|it| it == asked).map(|at| leaf >> (DEPTH - 1 - at) & 1);
-            let reached = self.leaves.iter().filter(|it| it.0.iter().all(|(asked, &answer)| is_above(asked) == Some(answer.into())));
+            let is_above =
+                |asked| self.questions.iter().position(|it| it == asked).map(|at| leaf >> (DEPTH - 1 - at) & 1);
+            let reached = self
+                .leaves
+                .iter()
+                .filter(|it| it.0.iter().all(|(asked, &answer)| is_above(asked) == Some(answer.into())));
             reached.map(|(_, points)| points).sum()
         });
         if !exact.iter().all(|points| points.abs() <= f64::from(i16::MAX)) {
@@ -175,7 +182,8 @@ impl ImportedRound {
             return Err(ImportError::Foreign);
         }
         let unfinished = || ImportError::Damaged("its trees do not end".into());
-        let mut sections = text.split_once("\nend of trees").ok_or_else(unfinished)?.0.split("\nTree=").map(Section::new);
+        let mut sections =
+            text.split_once("\nend of trees").ok_or_else(unfinished)?.0.split("\nTree=").map(Section::new);
         let header = sections.next().ok_or_else(unfinished)?;
         let scale = header.scale()? * f64::from(POINTS_PER_LOG_ODDS);
         if header.is_set("average_output") {
@@ -249,7 +257,8 @@ mod tests {
         assert!(round.trees() > round.trees_read && round.usual_error < round.error_max, "{round:?}");
         let mut rows = PREDICTIONS.lines().map(|line| line.split(','));
         let columns = Vec::from_iter(rows.next().unwrap().skip(1));
-        let places = Vec::from_iter(columns.iter().map(|&it| features::names().iter().position(|name| name == it).unwrap()));
+        let places =
+            Vec::from_iter(columns.iter().map(|&it| features::names().iter().position(|name| name == it).unwrap()));
         for mut row in rows {
             let expected = 80.0 * row.next().unwrap().parse::<f64>().unwrap();
             let mut features = [0; FEATURES];

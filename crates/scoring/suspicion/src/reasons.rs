@@ -227,7 +227,8 @@ mod tests {
     fn the_named_reasons_have_most_of_a_high_score() {
         let model = Model::built_in();
         for (accomplices, is_flagged, score) in [(0, false, 0), (3, false, 900), (6, true, 900), (20, false, 600)] {
-            let case = caller(&model, std::iter::repeat_n(Standing::new(99, is_flagged, false).after(score), accomplices));
+            let case =
+                caller(&model, std::iter::repeat_n(Standing::new(99, is_flagged, false).after(score), accomplices));
             let reasons = case.reasons(0);
             let rest = reasons.iter().find(|it| it.text.starts_with("Smaller factors")).map_or(0, |it| it.points);
             assert!(case.score() >= 500 && rest.abs() < i64::from(case.score()) / 8, "{reasons:?}");

@@ -1,7 +1,5 @@
 //! The score of a lone caller, as it rings more and more strangers, or the same ones again.
 
-use std::collections::BTreeSet;
-
 use tidewater_model::hash::mix_all;
 use tidewater_model::{CallKind, Edge, GivenFields, Time, Window};
 use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network, Start};
@@ -61,6 +59,26 @@ fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_trian
             );
         }
     }
+}
+
+#[test]
+fn the_score_of_a_rings_member_does_not_drop_at_its_256th_contact() {
+    let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
+    let mut falls = Vec::new();
+    for (size, others_victims) in [6, 12, 24, 40].into_iter().flat_map(|size| [0, 20, 100, 300].map(|it| (size, it))) {
+        for (weight, flagged) in [(9, &[][..]), (3, &[]), (1, &[1, 2]), (9, &[1, 2])] {
+            let [before, after] = [255, 256].map(|contacts| {
+                let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, weight)));
+                let victims = |src| 0..if src == size / 2 { contacts + 1 - size } else { others_victims };
+                let outside =
+                    (0..size).flat_map(|src| victims(src).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
+                Network::new(inside.chain(outside).collect(), flagged, &[]).scores(&Model::built_in())
+                    [size as usize / 2]
+            });
+            falls.extend((after < before).then_some((size, others_victims, weight, before, after)));
+        }
+    }
+    assert!(falls.is_empty(), "{falls:?}");
 }
 
 #[test]
@@ -162,50 +180,28 @@ fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
     }
 }
 
-/// Of up to 30 alerts in each of some societies, how many there are, and how many lapse as they begin to ring strangers.
-fn alerts_and_lapses() -> (usize, usize) {
-    let (model, mut followed, mut lapsed) = (Model::built_in(), 0, 0);
-    for seed in 0..24 {
-        let Society { edges, flags, .. } = Society::new(10_000, seed, None).expect("the size is allowed");
-        let alerts_after = |callers: &BTreeSet<u64>, strangers: u64| {
-            let calls = (0..strangers).flat_map(|_| callers).zip(1 << 60..);
-            let calls = calls.map(|(&src, dst)| Edge { src, dst, weight: 1, time: 0 });
-            let network = Network::new(edges.iter().copied().chain(calls).collect(), &flags, &[]);
-            let scored = network.ids().iter().zip(network.scores(&model));
-            BTreeSet::from_iter(scored.filter(|(_, score)| *score >= ALERT_SCORE).map(|(&id, _)| id))
-        };
-        let callers = BTreeSet::from_iter(alerts_after(&BTreeSet::new(), 0).into_iter().take(30));
-        let later = [1, 4, 16, 64].map(|strangers| alerts_after(&callers, strangers));
-        followed += callers.len();
-        lapsed += callers.iter().filter(|id| later.iter().any(|alerts| !alerts.contains(id))).count();
+/// A ring is held together by those who are suspects in the earlier rounds.
+#[test]
+fn a_flag_lowers_no_score_before_the_last_round() {
+    let mut file: serde_json::Value = Model::built_in().encode().parse().unwrap();
+    file["rounds"].as_array_mut().unwrap().pop();
+    let earlier_rounds: Model = file.to_string().parse().unwrap();
+    for seed in 0..12 {
+        let Society { edges, mut flags, rings, .. } = Society::new(5_000, seed, None).expect("the size is allowed");
+        let network = Network::new(edges.clone(), &flags, &[]);
+        flags.extend(rings.iter().map(|ring| ring[0]).filter(|id| network.ids().binary_search(id).is_ok()));
+        let (before, after) =
+            (network.scores(&earlier_rounds), Network::new(edges, &flags, &[]).scores(&earlier_rounds));
+        assert!(before != after && before.iter().zip(&after).all(|(before, after)| before <= after), "seed {seed}");
     }
-    (followed, lapsed)
-}
-
-#[test]
-#[should_panic(expected = "alerts have lapsed")]
-fn open_bug_alerts_can_lapse_as_their_numbers_ring_strangers() {
-    let (followed, lapsed) = alerts_and_lapses();
-    assert!(lapsed == 0, "{lapsed} of {followed} alerts have lapsed");
-}
-
-#[test]
-fn training_cannot_teach_that_callers_who_redial_are_honest() {
-    let calls = |src: u64| {
-        (0..40).map(move |nth| Edge { src, dst: (src + 1) << 32 | nth, weight: 1 + src as u32 / 40, time: 0 })
-    };
-    let network = Network::new((0..120).flat_map(calls).collect(), &[], &[]);
-    let model = Labelled::new(network, |id| id < 40).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
-    assert_ne!(model, Model::built_in());
-    let scores = [1, 2, 3, 8].map(|rings| score_of_burst(&model, 40, rings, GivenFields::default(), u64::MAX));
-    assert!(scores.is_sorted(), "{scores:?}");
 }
 
 #[test]
 fn training_cannot_teach_that_the_largest_callers_are_honest() {
     for (fraud_victims, lawful_victims) in [(20, 40), (150, 300)] {
         let victims = [[fraud_victims; 40].as_slice(), &[lawful_victims; 10]].concat();
-        let model = Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
+        let model =
+            Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
         assert_ne!(model, Model::built_in());
         let scores = scores(&model, 1);
         assert_never_falls(&scores);

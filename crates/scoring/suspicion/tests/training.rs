@@ -2,7 +2,9 @@
 
 use tidewater_model::hash::mix;
 use tidewater_model::{Edge, VertexId};
-use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, ModelError, Network, Passes, Signs, Start};
+use tidewater_suspicion::{
+    ALERT_SCORE, Evidence, Input, Labelled, Method, Model, ModelError, Network, Passes, Signs, Start,
+};
 
 const PEOPLE: u64 = 6_000;
 
@@ -89,7 +91,9 @@ fn cleared_numbers_teach_and_earn_the_model_no_credit() {
     let (edges, _, agents) = week(2);
     let next = Network::new(edges, &[], &[]);
     assert!(alerts(&next, &Model::built_in(), &agents) > agents.len() / 2);
-    assert!(alerts(&next, &labelled.tune(&Model::built_in(), Start::Trees, &|| {}).unwrap(), &agents) < agents.len() / 10);
+    assert!(
+        alerts(&next, &labelled.tune(&Model::built_in(), Start::Trees, &|| {}).unwrap(), &agents) < agents.len() / 10
+    );
 }
 
 #[test]
@@ -108,7 +112,8 @@ fn hubs_are_learned_from() {
         (Network::new(scene.edges, &[], &[]), fraud, lawful)
     };
     let (network, fraud, _) = week(1);
-    let model = Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
+    let model =
+        Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), Start::Trees, &|| {}).unwrap();
     let (next, fraud, lawful) = week(2);
     assert_eq!(alerts(&next, &Model::built_in(), &lawful), 12);
     assert_eq!([&fraud, &lawful].map(|hubs| alerts(&next, &model, hubs)), [12, 0]);
@@ -234,8 +239,37 @@ fn flags_that_a_coin_chose_leave_the_model_alone() {
     let mut scene = Scene::new(1);
     rings_and_clubs(&mut scene);
     let flags = Vec::from_iter((0..scene.next_id).filter(|&id| mix(!id).is_multiple_of(40)));
-    let signs = Evidence::new(scene.edges, &flags, &[]).trial(&Model::built_in(), &|| {}).unwrap();
-    assert_eq!(Signs::choose(&signs), Passes::None, "{signs:#?}");
+    let built_in = Model::built_in();
+    let lesson = Evidence::new(scene.edges, &flags, &[]).learn(&built_in, &built_in, None, &|| {}).unwrap();
+    assert_eq!(lesson.method, Method::Tuned(Some(Passes::None)), "{:#?}", lesson.recalls);
+    assert!(lesson.model == built_in);
+}
+
+#[test]
+fn flags_overrule_a_built_in_model_that_is_sure_of_lawful_callers_and_so_do_clearances() {
+    // The call centres are the built-in model's surest alerts, and the fraud is quiet.
+    let mut scene = Scene::new(1);
+    let fraud = Vec::from_iter((0..30).flat_map(|_| scene.group(8, 30, 2, 6)));
+    let [agents, pollsters] = [(40, 150), (2, 14)]
+        .map(|(calls, strangers)| Vec::from_iter((0..10).flat_map(|_| scene.group(12, 60, calls, strangers))));
+    // Pollsters have mistaken flags as often as the fraud has true ones.
+    let flags = Vec::from_iter(fraud.iter().chain(&pollsters).copied().filter(|&id| mix(id).is_multiple_of(5)));
+    let (network, built_in) = (Network::new(scene.edges.clone(), &flags, &[]), Model::built_in());
+    let learn = |cleared: &[VertexId]| {
+        Evidence::new(scene.edges.clone(), &flags, cleared).learn(&built_in, &built_in, None, &|| {}).unwrap()
+    };
+    let lesson = learn(&[]);
+    let [served, .., blend] = lesson.recalls;
+    assert!(matches!(lesson.method, Method::Fresh | Method::Blend) && blend.mean > served.mean, "{:?}", lesson.recalls);
+    assert!(alerts(&network, &built_in, &agents) > agents.len() * 3 / 4);
+    assert_eq!(alerts(&network, &lesson.model, &agents), 0);
+    assert!(alerts(&network, &lesson.model, &fraud) > fraud.len() * 3 / 4);
+    assert!(alerts(&network, &lesson.model, &pollsters) > pollsters.len() / 2);
+
+    let (cleared, unseen) = pollsters.split_at(pollsters.len() * 7 / 10);
+    let reviewed = learn(cleared).model;
+    assert!(alerts(&network, &reviewed, unseen) < unseen.len() / 3);
+    assert!(alerts(&network, &reviewed, &fraud) > fraud.len() * 3 / 4);
 }
 
 #[test]

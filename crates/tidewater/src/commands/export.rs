@@ -42,7 +42,8 @@ pub async fn run(Arguments { table, out, program, raw, output, connection, featu
         ensure!(program.is_none() && !raw, "features are the learned score's, and take neither --program nor --raw");
         let out = out.context("features are written as Parquet, so give --out FILE.parquet")?;
         let (stamp, rows) = features::export(&connection.client()?, features, &out).await?;
-        let report = format!("Wrote the features of {rows} subscribers in superstep {} to {}.", stamp.superstep, out.display());
+        let report =
+            format!("Wrote the features of {rows} subscribers in superstep {} to {}.", stamp.superstep, out.display());
         return output.print(&stamp, |_| report);
     };
     ensure!(features == features::Options::default(), "only `export features` takes those options");

@@ -93,7 +93,8 @@ fn parse_verdicts(text: &str) -> Result<BTreeMap<VertexId, bool>> {
             other => bail!("line {line}: a verdict is `fraud`, `honest` or empty, and not {other:?}"),
         };
         let id = row[subscriber].strip_prefix("id:").and_then(|digits| digits.parse().ok());
-        let id = id.with_context(|| format!("line {line}: a subscriber is written as `review --out` does, as in id:7"))?;
+        let id =
+            id.with_context(|| format!("line {line}: a subscriber is written as `review --out` does, as in id:7"))?;
         ensure!(verdicts.insert(id, is_fraud) != Some(!is_fraud), "line {line}: {id} has the other verdict above");
     }
     ensure!(!verdicts.is_empty(), "it has no verdicts");

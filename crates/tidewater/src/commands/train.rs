@@ -14,7 +14,10 @@ use tidewater_import::progress_bar;
 use tidewater_model::Window;
 use tidewater_programs::Prefixes;
 use tidewater_settings as settings;
-use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, FlagRecall, Labelled, Lesson, Method, Model, Passes, Quality, Signs, Start};
+use tidewater_suspicion::{
+    ALERT_SCORE, AlertChanges, Evidence, FOLDS, FlagRecall, Labelled, Lesson, Method, Model, Passes, Quality, Signs,
+    Start,
+};
 
 use self::files::TrainingFiles;
 use crate::activity_file::ActivityFile;
@@ -24,7 +27,8 @@ use crate::files::GraphFiles;
 const REVIEW_ROWS_MAX: usize = 200;
 /// So many dropped alerts are enough to show whether they were true.
 const DROPPED_ROWS_MAX: usize = 50;
-const METHODS: [(&str, Method); 3] = [("tuned", Method::Tuned(None)), ("fresh", Method::Fresh), ("blend", Method::Blend)];
+const METHODS: [(&str, Method); 3] =
+    [("tuned", Method::Tuned(None)), ("fresh", Method::Fresh), ("blend", Method::Blend)];
 /// A model from nothing knows no fraud that these calls lack, so its recall must be so much higher to be chosen.
 const FRESH_GAIN_MIN: f64 = 0.01;
 
@@ -69,11 +73,28 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { graph, outcomes, method, served, passes, sample, out, review, window, costly, activity, call_fields } = arguments;
+    let Arguments {
+        graph,
+        outcomes,
+        method,
+        served,
+        passes,
+        sample,
+        out,
+        review,
+        window,
+        costly,
+        activity,
+        call_fields,
+    } = arguments;
     let graph = graph.with_window(window, call_fields.into())?;
     let built_in = &costly.into_iter().fold(Model::built_in(), Model::with_costly);
     let served = &served.map_or_else(|| Ok(built_in.clone()), |file| super::model::read(Some(&file)))?;
-    ensure!(served.costly() == built_in.costly() || !served.reads_fields(), "the served model needs --costly {}", served.costly());
+    ensure!(
+        served.costly() == built_in.costly() || !served.reads_fields(),
+        "the served model needs --costly {}",
+        served.costly()
+    );
     let named = METHODS.into_iter().find(|(name, _)| method.as_deref() == Some(name)).map(|(_, method)| method);
     let method = named.or(passes.map(|count| Method::Tuned(Some(Passes::ALL[count as usize]))));
     let review = review.unwrap_or_else(|| out.with_extension("review.csv"));
@@ -98,13 +119,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let labelled = Labelled::new(evidence, |id| fraud.contains(&id));
         write(labelled.evidence(), built_in, &from_outcomes(&labelled, built_in, served)?, &out, &review)?;
     } else {
-        write(
-            &evidence,
-            built_in,
-            &from_flags(&evidence, built_in, served, method)?,
-            &out,
-            &review,
-        )?;
+        write(&evidence, built_in, &from_flags(&evidence, built_in, served, method)?, &out, &review)?;
     }
     bad_rows.into_outcome()
 }
@@ -118,7 +133,10 @@ fn from_outcomes(labelled: &Labelled, built_in: &Model, served: &Model) -> Resul
     let is_fresh = fresh.recall_at_few_false_alarms > tuned.recall_at_few_false_alarms.map(|it| it + FRESH_GAIN_MIN);
     let model = labelled.tune(built_in, if is_fresh { Start::Nothing } else { Start::Trees }, progress)?;
     bar.finish_and_clear();
-    println!("{}", outcomes_report([labelled.quality(served), tuned, fresh], is_fresh, labelled.evidence().is_sample()));
+    println!(
+        "{}",
+        outcomes_report([labelled.quality(served), tuned, fresh], is_fresh, labelled.evidence().is_sample())
+    );
     note_served(served, built_in);
     Ok(model.with_examples(&labelled.fraud_ids()))
 }
@@ -254,7 +272,8 @@ fn outcomes_report([served, tuned, fresh]: [Quality; 3], is_fresh: bool, is_samp
         line("Recall at one false alarm in a thousand".into(), |it| it.recall_at_few_false_alarms),
     ];
     let (name, trained) = if is_fresh { ("fresh", fresh) } else { ("tuned", tuned) };
-    let is_worse = trained.with_flag.found < served.with_flag.found || trained.without_flag.found < served.without_flag.found;
+    let is_worse =
+        trained.with_flag.found < served.with_flag.found || trained.without_flag.found < served.without_flag.found;
     let warning = if is_worse { " Training lowered a recall. The served model may suit you better." } else { "" };
     let table = table(["Unflagged subscribers, in groups that were held out", "Served", "Tuned", "Fresh"], lines);
     format!("{table}\nThe model is the {name} one.{warning}")

@@ -52,6 +52,7 @@ mod reloading;
 mod replicas;
 mod reports;
 mod restore;
+mod review;
 mod rules;
 mod scored_fields;
 mod screening;

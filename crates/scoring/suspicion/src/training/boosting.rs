@@ -84,7 +84,14 @@ pub(super) struct Pace<'a> {
 }
 
 impl Pace<'_> {
-    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0, gives_points: true, draws_thresholds: false, changes: &[Change::MoreCalls, Change::Flag, Change::HigherLevel] };
+    pub const USUAL: Self = Self {
+        rate: 0.3,
+        depth: 4,
+        ridge: 20.0,
+        gives_points: true,
+        draws_thresholds: false,
+        changes: &[Change::MoreCalls, Change::Flag, Change::HigherLevel],
+    };
 }
 
 /// The loss's slope and curvature, summed over some examples.
@@ -98,7 +105,9 @@ impl Derivatives {
     fn of<const WIDTH: usize>(Example { label, points, .. }: &Example<WIDTH>) -> Self {
         let before = chance(if label.suggests_fraud() { POINTS_FLOOR.max(*points) } else { *points });
         let after = match label.target {
-            Target::Seen { if_fraud, if_honest } => if_fraud * before / (if_fraud * before + if_honest * (1.0 - before)),
+            Target::Seen { if_fraud, if_honest } => {
+                if_fraud * before / (if_fraud * before + if_honest * (1.0 - before))
+            }
             Target::Chance(chance) => chance,
         };
         Self { slope: label.weight * (before - after), curvature: label.weight * before * (1.0 - before) }
@@ -187,7 +196,9 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
         let best_of = |features: &[usize]| {
             let together = std::array::from_fn(|lane| &columns[features[lane % features.len()]]);
             let each = features.iter().zip(histograms(together, 1 << depth, &leaf_of, derivatives));
-            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], thresholds(it), &chosen, sums, pace)))
+            Vec::from_iter(
+                each.map(|(&it, sums)| best_split(it as u8, &columns[it], thresholds(it), &chosen, sums, pace)),
+            )
         };
         let candidates: Vec<_> = features.par_chunks(LANES).flat_map_iter(best_of).collect();
         let split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
@@ -260,7 +271,9 @@ fn best_split(
         sums
     };
     // Constraints can only lower a gain, so most thresholds are ruled out by their gain without any.
-    let bound = |threshold| sums_at(threshold)[..2 * histograms.len()].iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>();
+    let bound = |threshold| {
+        sums_at(threshold)[..2 * histograms.len()].iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>()
+    };
     let mut bounds = Vec::from_iter(thresholds.iter().map(|&threshold| (bound(threshold), threshold)));
     // The sort is stable, so the first of equal thresholds wins.
     bounds.sort_by(|a, b| b.0.total_cmp(&a.0));

@@ -12,7 +12,8 @@ use crate::{Model, ModelError};
 /// Before its first tree, a new model gives everyone these points in the first round, and in the later ones.
 const PRIOR_POINTS: [i16; 2] = [-400, -240];
 /// The built-in model meets callers unlike any that it learned from, so it is held to what the manual says of mass callers.
-const CHANGES: &[Change] = &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
+const CHANGES: &[Change] =
+    &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
 
 /// Makes a model for calls without fields, with so many trees in each round, and calls `progress` after each round.
 ///
@@ -24,7 +25,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.45, depth: DEPTH, ridge: 60.0, changes: CHANGES, ..Pace::USUAL },
+        pace: Pace { rate: 0.55, depth: DEPTH, ridge: 25.0, changes: CHANGES, ..Pace::USUAL },
         easy_examples: 200_000,
         redraws: &[4, 24],
         ..Recipe::TUNING
@@ -44,7 +45,7 @@ pub fn train_for_fields(
     let base = Model::new(plain.version(), (0..plain.rounds()).map(priors).collect())?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 100.0, changes: CHANGES, ..Pace::USUAL },
+        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 30.0, changes: CHANGES, ..Pace::USUAL },
         easy_examples: 100_000,
         redraws: &[4, 24],
         audience: Some(Audience::WithFields),

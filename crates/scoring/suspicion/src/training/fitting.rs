@@ -44,8 +44,15 @@ pub(super) struct Recipe<'a> {
 
 impl Recipe<'_> {
     /// What the recipes for one team's network have in common.
-    pub const TUNING: Self =
-        Self { trees: &[], pace: Pace::USUAL, easy_examples: 20_000, redraws: &[12], audience: None, head_start: [0, 48], knows_zone: true };
+    pub const TUNING: Self = Self {
+        trees: &[],
+        pace: Pace::USUAL,
+        easy_examples: 20_000,
+        redraws: &[12],
+        audience: None,
+        head_start: [0, 48],
+        knows_zone: true,
+    };
 }
 
 /// Is called after each round that has been fitted, from any thread.

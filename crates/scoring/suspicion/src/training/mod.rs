@@ -21,15 +21,15 @@ mod built_in;
 mod cases;
 mod fitting;
 mod flags;
+mod methods;
 mod monotone;
 mod outcomes;
 mod profiles;
 mod quality;
 mod ranking;
+mod sample;
 mod table;
 mod teacher;
-mod methods;
-mod sample;
 
 use std::num::NonZeroU64;
 
@@ -42,8 +42,8 @@ pub use self::built_in::{train_anew, train_for_fields};
 pub use self::flags::{Passes, Signs};
 pub use self::methods::{FlagRecall, Lesson, Method};
 pub use self::outcomes::{Labelled, Start};
-pub use self::table::FeatureRow;
 pub use self::quality::{Quality, Recall};
+pub use self::table::FeatureRow;
 use crate::forest::Audience;
 use crate::{ALERT_SCORE, Model, Network};
 

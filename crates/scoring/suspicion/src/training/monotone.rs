@@ -55,7 +55,14 @@ const DILUTED: [(&str, u8); 7] = [
 
 /// By change, and then by feature.
 static EFFECTS: LazyLock<[Vec<Effect>; 6]> = LazyLock::new(|| {
-    let changes = [Change::MoreCalls, Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
+    let changes = [
+        Change::MoreCalls,
+        Change::Flag,
+        Change::HigherLevel,
+        Change::LoneCall,
+        Change::Redial,
+        Change::FurtherStranger,
+    ];
     changes.map(|change| features::names().iter().map(|feature| change.effect(feature)).collect())
 });
 
@@ -71,15 +78,20 @@ impl Change {
         let is_of_suspicion = has(&["flagged", "level", "suspect"]);
         let is_of_triangles =
             feature.starts_with("knit") || has(&["tight", "common"]) || OF_TRIANGLES.contains(&feature);
-        let is_zero_if_lone = feature != "unsuspected" && !has(&["handset"]) && (is_of_suspicion || is_of_triangles || has(&["mutual"]));
+        let is_zero_if_lone =
+            feature != "unsuspected" && !has(&["handset"]) && (is_of_suspicion || is_of_triangles || has(&["mutual"]));
         let diluted = DILUTED.iter().find(|it| it.0 == feature);
         let (range, may_rise, may_fall) = match (self, feature) {
             // The subscriber's own level rises, since the round before is constrained too.
             (_, "level") => (any, true, false),
-            (Self::MoreCalls | Self::LoneCall | Self::Redial, "voice_calls" | "texts" | "seconds") => (any, true, false),
+            (Self::MoreCalls | Self::LoneCall | Self::Redial, "voice_calls" | "texts" | "seconds") => {
+                (any, true, false)
+            }
             (Self::MoreCalls, _) => (any, REACH.contains(&feature), false),
             (Self::Flag, _) => (any, has(&["flagged"]), false),
-            (Self::HigherLevel, _) => (any, has(&["level", "suspect"]) || WAVERING.contains(&feature), WAVERING.contains(&feature)),
+            (Self::HigherLevel, _) => {
+                (any, has(&["level", "suspect"]) || WAVERING.contains(&feature), WAVERING.contains(&feature))
+            }
 
             (Self::LoneCall | Self::Redial, "out_share") => (100..=100, false, false),
             (Self::LoneCall | Self::Redial, "flagged") => (any, false, false),

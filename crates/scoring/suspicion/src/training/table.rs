@@ -3,11 +3,11 @@
 use tidewater_model::VertexId;
 
 use super::Evidence;
+use crate::Model;
 use crate::features::{self, FEATURES};
 use crate::model::Version;
 use crate::network::Rule;
 use crate::standing::NOTABLE_LEVEL;
-use crate::Model;
 
 /// A subscriber that a round scores.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,7 +43,8 @@ impl Evidence {
             let cleared = standings.iter_mut().enumerate().filter(|&(it, _)| round < rounds && network.is_cleared(it));
             cleared.for_each(|(_, standing)| *standing = standing.at_level(0));
         }
-        let cleared = Vec::from_iter((0..standings.len()).filter(|&it| network.is_cleared(it)).map(|it| (it, standings[it])));
+        let cleared =
+            Vec::from_iter((0..standings.len()).filter(|&it| network.is_cleared(it)).map(|it| (it, standings[it])));
         cleared.iter().for_each(|&(it, standing)| standings[it] = standing.at_level(0));
         (0..standings.len()).filter_map(move |it| {
             let weight = self.weight(it)?;

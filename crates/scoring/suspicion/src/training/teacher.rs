@@ -65,9 +65,13 @@ impl<'a> Teacher<'a> {
             [false, true].map(|sees_marks| self.find_flags(&taught, sees_marks, TREES, PACE.rate))
         };
         let by_fold: Vec<_> = (0..FOLDS).into_par_iter().map(without).collect();
-        let held_out = |kind: usize| Vec::from_iter(folds.iter().enumerate().map(|(it, &fold)| by_fold[usize::from(fold)][kind][it]));
+        let held_out = |kind: usize| {
+            Vec::from_iter(folds.iter().enumerate().map(|(it, &fold)| by_fold[usize::from(fold)][kind][it]))
+        };
         let mean = |kind: usize| {
-            Vec::from_iter((0..folds.len()).map(|it| by_fold.iter().map(|fold| fold[kind][it]).sum::<f32>() / f32::from(FOLDS)))
+            Vec::from_iter(
+                (0..folds.len()).map(|it| by_fold.iter().map(|fold| fold[kind][it]).sum::<f32>() / f32::from(FOLDS)),
+            )
         };
         // A handset's other users see this one's flag, so their opinions by marks would give it away.
         let held_out = either(&self.smoothed(held_out(0)), &held_out(1));
@@ -91,7 +95,10 @@ impl<'a> Teacher<'a> {
             let label = if network.is_flagged(it) || network.is_cleared(it) {
                 Label::certain(network.is_flagged(it), VERDICT_WEIGHT * weight)
             } else {
-                Label { target: Target::Chance(chance), weight: weight * if chance > SUSPECT_CHANCE { UNREVIEWED_WEIGHT } else { 1.0 } }
+                Label {
+                    target: Target::Chance(chance),
+                    weight: weight * if chance > SUSPECT_CHANCE { UNREVIEWED_WEIGHT } else { 1.0 },
+                }
             };
             Example { features: self.profiles[it], label, points: points(it) }
         };
@@ -128,7 +135,9 @@ impl<'a> Teacher<'a> {
             let is_marked = network.is_flagged(it) || network.is_cleared(it);
             Label::certain(network.is_flagged(it), if is_marked { MARK_WEIGHT * weight } else { weight })
         };
-        let weight = |is_fraud| examples.iter().map(label).filter(|it| it.suggests_fraud() == is_fraud).map(|it| it.weight).sum::<f32>();
+        let weight = |is_fraud| {
+            examples.iter().map(label).filter(|it| it.suggests_fraud() == is_fraud).map(|it| it.weight).sum::<f32>()
+        };
         let points = (POINTS_PER_LOG_ODDS * libm::logf((weight(true) + 1.0) / (weight(false) + 1.0))) as i32;
         let examples = examples.iter().map(|it| Example { features: self.profiles[it.0], label: label(it), points });
         let is_allowed: [bool; WIDTH] = std::array::from_fn(|column| sees_marks || !MARK_COLUMNS.contains(&column));
@@ -138,8 +147,14 @@ impl<'a> Teacher<'a> {
     }
 
     fn log_odds(&self, trees: &[Tree], first_points: impl Fn(usize) -> i32 + Sync) -> Vec<f32> {
-        let points = |(it, profile)| first_points(it) + trees.iter().map(|tree| tree.points::<WIDTH>(profile)).sum::<i32>();
-        self.profiles.par_iter().with_min_len(TASK_MIN).enumerate().map(|it| points(it) as f32 / POINTS_PER_LOG_ODDS).collect()
+        let points =
+            |(it, profile)| first_points(it) + trees.iter().map(|tree| tree.points::<WIDTH>(profile)).sum::<i32>();
+        self.profiles
+            .par_iter()
+            .with_min_len(TASK_MIN)
+            .enumerate()
+            .map(|it| points(it) as f32 / POINTS_PER_LOG_ODDS)
+            .collect()
     }
 
     /// Those who share a handset share their suspicion.

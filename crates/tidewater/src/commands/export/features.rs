@@ -57,7 +57,12 @@ pub async fn export(client: &Client, options: Options, out: &Path) -> Result<(St
     ensure!(super::is_parquet(out), "features are written as Parquet, so give --out a name that ends in .parquet");
     let earlier = options.costly.into_iter().fold(model::read(options.model.as_deref())?, Model::with_costly);
     let rounds = usize::from(options.round.unwrap_or(1)) - 1;
-    ensure!(rounds <= earlier.rounds(), "round {} follows {rounds} rounds, and the model has {}", rounds + 1, earlier.rounds());
+    ensure!(
+        rounds <= earlier.rounds(),
+        "round {} follows {rounds} rounds, and the model has {}",
+        rounds + 1,
+        earlier.rounds()
+    );
     ensure!(earlier.scores_hubs(), "the model is of version 3, whose features differ; train it again");
     let cannot_write = || format!("cannot write {}", out.display());
     let folder = out.parent().with_context(cannot_write)?;
