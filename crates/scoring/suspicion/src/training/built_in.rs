@@ -14,6 +14,8 @@ const PRIOR_POINTS: [i16; 2] = [-400, -240];
 /// The built-in model meets callers unlike any that it learned from, so it is held to what the manual says of mass callers.
 const CHANGES: &[Change] =
     &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
+/// These trees have only the graph to go by. They lean on triangles, and lose too much if levels may only count one way.
+const CHANGES_WITHOUT_FIELDS: &[Change] = &[Change::Flag, Change::LoneCall, Change::Redial, Change::FurtherStranger, Change::TrianglesRegained, Change::ContactResized];
 
 /// Makes a model for calls without fields, with so many trees in each round, and calls `progress` after each round.
 ///
@@ -25,7 +27,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.55, depth: DEPTH, ridge: 25.0, changes: CHANGES, ..Pace::USUAL },
+        pace: Pace { rate: 0.5, depth: DEPTH, ridge: 40.0, changes: if std::env::var("H").is_ok() { &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger, Change::TrianglesRegained, Change::ContactResized] } else { CHANGES_WITHOUT_FIELDS }, ..Pace::USUAL },
         easy_examples: 200_000,
         redraws: &[4, 24],
         ..Recipe::TUNING

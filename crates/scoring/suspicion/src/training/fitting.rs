@@ -66,8 +66,7 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
     let audience = recipe.audience.unwrap_or(if has_fields { Audience::Everyone } else { Audience::WithoutFields });
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
-        // The last round's levels carry no label, and it finds more if it may read others' levels either way.
-        let binds = |&change: &Change| change != Change::HigherLevel || round < base.rounds();
+        let binds = |change: &Change| !change.spares_last_round() || round < base.rounds();
         let changes = Vec::from_iter(recipe.pace.changes.iter().copied().filter(binds));
         let pace = Pace { changes: &changes, ..recipe.pace };
         let allows = |feature: &String| {

@@ -26,6 +26,10 @@ pub(super) enum Change {
     /// It has 128 contacts or more, three quarters of them strangers, and rings another. If that is its 256th contact,
     /// it also loses its triangles.
     FurtherStranger,
+    /// Such a caller has its triangles back. With the last, they count neither for it nor against it.
+    TrianglesRegained,
+    /// A contact becomes busy or a hub, or ceases to be one. A level that followed that would act back on the contact.
+    ContactResized,
 }
 
 /// What a change does to a feature.
@@ -40,6 +44,7 @@ struct Effect {
 /// The features that count levels, but can fall as those rise.
 const WAVERING: [&str; 6] =
     ["unsuspected", "suspect_out_share", "suspect_digits", "suspect_common", "suspect_density", "other_common"];
+const OF_LARGE_CONTACTS: [&str; 3] = ["hubs", "busy", "busy_and_warm"];
 /// The features that only triangles give, besides those of `knit` and `tight` contacts.
 const OF_TRIANGLES: [&str; 4] = ["closed_share", "triangles", "clustering", "suspect_density"];
 /// The shares and means that a stranger lowers, with the most that each can be if three in four contacts are strangers.
@@ -54,22 +59,25 @@ const DILUTED: [(&str, u8); 7] = [
 ];
 
 /// By change, and then by feature.
-static EFFECTS: LazyLock<[Vec<Effect>; 6]> = LazyLock::new(|| {
-    let changes = [
-        Change::MoreCalls,
-        Change::Flag,
-        Change::HigherLevel,
-        Change::LoneCall,
-        Change::Redial,
-        Change::FurtherStranger,
-    ];
+static EFFECTS: LazyLock<[Vec<Effect>; 8]> = LazyLock::new(|| {
+    use Change::*;
+    let changes = [MoreCalls, Flag, HigherLevel, LoneCall, Redial, FurtherStranger, TrianglesRegained, ContactResized];
     changes.map(|change| features::names().iter().map(|feature| change.effect(feature)).collect())
 });
 
 impl Change {
     /// Whether trees under its constraint have any use for a feature.
     pub fn allows(self, feature: &str) -> bool {
-        self != Self::HigherLevel || !WAVERING.contains(&feature)
+        match self {
+            Self::HigherLevel => !WAVERING.contains(&feature),
+            Self::ContactResized => !OF_LARGE_CONTACTS.contains(&feature),
+            _ => true,
+        }
+    }
+
+    /// Whether it matters only for the levels that others see. The last round finds more without it.
+    pub fn spares_last_round(self) -> bool {
+        matches!(self, Self::HigherLevel | Self::ContactResized)
     }
 
     fn effect(self, feature: &str) -> Effect {
@@ -102,6 +110,8 @@ impl Change {
             (Self::Redial, "cold_out.contacts" | "cold_out_share" | "cold_out_to_unclosed") => (any, false, true),
             (Self::Redial, _) => (any, false, false),
 
+            (Self::ContactResized, _) => (any, false, false),
+            (Self::TrianglesRegained, _) => (Self::FurtherStranger.effect(feature).range, is_of_triangles, false),
             (Self::FurtherStranger, _) if diluted.is_some() => (0..=diluted.map_or(0, |it| it.1), false, true),
             (Self::FurtherStranger, "all.contacts") => (128..=u8::MAX, true, false),
             (Self::FurtherStranger, "out_share") => (75..=100, true, false),
@@ -180,7 +190,7 @@ mod tests {
             assert!(is_stated, "seed {seed}: {} went from {from} to {to}", features::names()[feature]);
         }
         let model = Model::built_in();
-        for round in 1..=model.rounds() - usize::from(change == Change::HigherLevel) {
+        for round in 1..=model.rounds() - usize::from(change.spares_last_round()) {
             let points = [&before, &after].map(|it| forest::points(model.trees(round), it));
             assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
         }
