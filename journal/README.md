@@ -110,6 +110,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [second-generator](second-generator.md) | Judging the score on frauds that its author never saw |
 | [fields-training](fields-training.md) | Five synthetic frauds and their honest look-alikes, the trees that learned them, and learning from a team's flags with fields |
 | [mass-callers](mass-callers.md) | Why a caller's alert ended at 544 victims, and the cap and the monotone constraints on what calling more can change |
+| [learning-from-nothing](learning-from-nothing.md) | Fewer constraints, three rounds, a teacher that learns from flags alone, the review queue, and imported models |
 | [failing-programs](failing-programs.md) | Switching off a program that panics, and telling its panic from the engine's |
 | [testing-programs](testing-programs.md) | A plain run of any program, and a randomised test that shows its author a small failing history |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |

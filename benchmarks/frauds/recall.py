@@ -46,6 +46,7 @@ def main() -> None:
     parser.add_argument("binary")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--people", type=int, default=100_000)
+    parser.add_argument("--crowded", action="store_true", help="with many lawful mass callers, and mistaken flags")
     parser.add_argument("--without-fields", action="store_true", help="as release 0.1.0 needs")
     given = parser.parse_args()
     binary = [given.binary, *([] if given.without_fields else ["--window", "7d", *FIELDS])]
@@ -53,11 +54,11 @@ def main() -> None:
     for careful, name in ((False, "Ordinary"), (True, "Careful")):
         with tempfile.TemporaryDirectory() as scratch:
             model = Path(scratch, "model.json")
-            truth = generate(Path(scratch, "judged"), given.seed, given.people, careful)
+            truth = generate(Path(scratch, "judged"), given.seed, given.people, careful, given.crowded)
             print_row(name, "As shipped", *judge(binary, truth))
             invoke(binary, "train", truth, "--out", model)
             print_row(name, "From flags", *judge(binary, truth, "--model", model))
-            earlier = generate(Path(scratch, "earlier"), given.seed + 1, given.people, careful)
+            earlier = generate(Path(scratch, "earlier"), given.seed + 1, given.people, careful, given.crowded)
             invoke(binary, "train", earlier, "--outcomes", earlier.folder / "outcomes.csv", "--out", model)
             print_row(name, "From outcomes", *judge(binary, truth, "--model", model))
 

@@ -3,7 +3,6 @@
 use tidewater_model::hash::mix_all;
 use tidewater_model::{CallKind, Edge, GivenFields, Time, Window};
 use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network, Start};
-use tidewater_workload::Society;
 
 /// No count of those whom a subscriber may have rung is seen above this.
 const REACH_MAX: u64 = 128;
@@ -177,22 +176,6 @@ fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
             let are_alerts = rung_back.map(|score| score >= ALERT_SCORE);
             assert!(are_alerts.is_sorted(), "{victims} victims, some ringing back, {fields:?}: {rung_back:?}");
         }
-    }
-}
-
-/// A ring is held together by those who are suspects in the earlier rounds.
-#[test]
-fn a_flag_lowers_no_score_before_the_last_round() {
-    let mut file: serde_json::Value = Model::built_in().encode().parse().unwrap();
-    file["rounds"].as_array_mut().unwrap().pop();
-    let earlier_rounds: Model = file.to_string().parse().unwrap();
-    for seed in 0..12 {
-        let Society { edges, mut flags, rings, .. } = Society::new(5_000, seed, None).expect("the size is allowed");
-        let network = Network::new(edges.clone(), &flags, &[]);
-        flags.extend(rings.iter().map(|ring| ring[0]).filter(|id| network.ids().binary_search(id).is_ok()));
-        let (before, after) =
-            (network.scores(&earlier_rounds), Network::new(edges, &flags, &[]).scores(&earlier_rounds));
-        assert!(before != after && before.iter().zip(&after).all(|(before, after)| before <= after), "seed {seed}");
     }
 }
 

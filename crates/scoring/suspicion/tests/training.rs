@@ -252,8 +252,11 @@ fn flags_overrule_a_built_in_model_that_is_sure_of_lawful_callers_and_so_do_clea
     let fraud = Vec::from_iter((0..30).flat_map(|_| scene.group(8, 30, 2, 6)));
     let [agents, pollsters] = [(40, 150), (2, 14)]
         .map(|(calls, strangers)| Vec::from_iter((0..10).flat_map(|_| scene.group(12, 60, calls, strangers))));
-    // Pollsters have mistaken flags as often as the fraud has true ones.
-    let flags = Vec::from_iter(fraud.iter().chain(&pollsters).copied().filter(|&id| mix(id).is_multiple_of(5)));
+    // Most of the pollsters' teams have mistaken flags, more often than the fraud has true ones.
+    let (wronged, unseen) = pollsters.split_at(pollsters.len() * 7 / 10);
+    let one_in =
+        |ids: &[VertexId], count| Vec::from_iter(ids.iter().copied().filter(|&id| mix(id).is_multiple_of(count)));
+    let flags = [one_in(&fraud, 5), one_in(wronged, 3)].concat();
     let (network, built_in) = (Network::new(scene.edges.clone(), &flags, &[]), Model::built_in());
     let learn = |cleared: &[VertexId]| {
         Evidence::new(scene.edges.clone(), &flags, cleared).learn(&built_in, &built_in, None, &|| {}).unwrap()
@@ -264,10 +267,9 @@ fn flags_overrule_a_built_in_model_that_is_sure_of_lawful_callers_and_so_do_clea
     assert!(alerts(&network, &built_in, &agents) > agents.len() * 3 / 4);
     assert_eq!(alerts(&network, &lesson.model, &agents), 0);
     assert!(alerts(&network, &lesson.model, &fraud) > fraud.len() * 3 / 4);
-    assert!(alerts(&network, &lesson.model, &pollsters) > pollsters.len() / 2);
+    assert!(alerts(&network, &lesson.model, unseen) > unseen.len() / 2);
 
-    let (cleared, unseen) = pollsters.split_at(pollsters.len() * 7 / 10);
-    let reviewed = learn(cleared).model;
+    let reviewed = learn(wronged).model;
     assert!(alerts(&network, &reviewed, unseen) < unseen.len() / 3);
     assert!(alerts(&network, &reviewed, &fraud) > fraud.len() * 3 / 4);
 }

@@ -112,6 +112,7 @@ impl GatewayState {
             never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
             Err(failure) = frontend.ensure_window_end() => failure,
+            never = self.0.metrics.census.keep_taking(&self.0.cluster, &self.0.scorers, self.numbering()) => match never {},
             never = self.clean_up(reader) => match never {},
         }
     }

@@ -20,7 +20,7 @@ const MORE_WORLDS: Range<u64> = 1_400..2_000;
 const SOCIETIES_WITH_FIELDS: Range<u64> = 1_000..2_600;
 const WORLDS_WITH_FIELDS: Range<u64> = 1_000..1_200;
 /// Everyone is scored in the first round, and few are in the later ones.
-const TREES: [usize; 3] = [64, 160, 160];
+const TREES: [usize; 3] = [96, 160, 160];
 const TREES_FOR_FIELDS: [usize; 3] = [96, 64, 160];
 /// Satellite networks, international services, and countries whose high termination fees attract fraud.
 const COSTLY: &str = "870+881+882+883+979+53+216+222+224+231+232+235+236+239+243+247+252+257+261+269+290+370+371+373+\

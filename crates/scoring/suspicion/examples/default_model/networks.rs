@@ -79,7 +79,7 @@ fn is_fraudulent_lone_caller(seed: u64, id: VertexId) -> bool {
     SHORT_BURSTERS.contains(&id) || (id == LONE_CALLER && chance(seed, 14, 92))
 }
 
-/// Has each caller ring strangers until it has over 64 contacts, and a few over 255. Without such examples, a ring's member loses its
+/// Has each caller ring strangers until it has over 64 contacts. Without such examples, a ring's member loses its
 /// alert as strangers dilute its circle.
 fn add_strangers(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>) {
     let mut contacts = BTreeMap::from_iter(callers.map(|id| (id, BTreeSet::new())));
@@ -88,7 +88,7 @@ fn add_strangers(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>)
     }
     let mut strangers = 1 << 60..;
     for (src, contacts) in contacts {
-        let wanted = TRIANGLE_DEGREE_MAX + 1 + (mix_all([src, 1]) % (1 << (mix_all([src, 2]) % 10))) as usize;
+        let wanted = TRIANGLE_DEGREE_MAX + 1 + (mix_all([src, 1]) % (1 << (mix_all([src, 2]) % 7))) as usize;
         let called = strangers.by_ref().take(wanted.saturating_sub(contacts.len()));
         let weight = [1, 1, 1, 2, 3, 8][mix_all([src, 3]) as usize % 6];
         edges.extend(called.map(|dst| Edge { src, dst, weight, time: 0 }));

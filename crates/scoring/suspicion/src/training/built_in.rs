@@ -15,7 +15,14 @@ const PRIOR_POINTS: [i16; 2] = [-400, -240];
 const CHANGES: &[Change] =
     &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
 /// These trees have only the graph to go by. They lean on triangles, and lose too much if levels may only count one way.
-const CHANGES_WITHOUT_FIELDS: &[Change] = &[Change::Flag, Change::LoneCall, Change::Redial, Change::FurtherStranger, Change::TrianglesRegained, Change::ContactResized];
+const CHANGES_WITHOUT_FIELDS: &[Change] = &[
+    Change::Flag,
+    Change::LoneCall,
+    Change::Redial,
+    Change::FurtherStranger,
+    Change::TrianglesRegained,
+    Change::ContactResized,
+];
 
 /// Makes a model for calls without fields, with so many trees in each round, and calls `progress` after each round.
 ///
@@ -27,7 +34,8 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.5, depth: DEPTH, ridge: 40.0, changes: if std::env::var("H").is_ok() { &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger, Change::TrianglesRegained, Change::ContactResized] } else { CHANGES_WITHOUT_FIELDS }, ..Pace::USUAL },
+        pace: Pace { rate: 0.5, depth: DEPTH, ridge: 40.0, changes: CHANGES_WITHOUT_FIELDS, ..Pace::USUAL },
+        spared_last: &[Change::Flag, Change::ContactResized],
         easy_examples: 200_000,
         redraws: &[4, 24],
         ..Recipe::TUNING
@@ -53,6 +61,7 @@ pub fn train_for_fields(
         audience: Some(Audience::WithFields),
         head_start: [0; 2],
         knows_zone: false,
+        ..Recipe::TUNING
     };
     let fitted = fit(views(networks, 0.0), &base, recipe, progress)?;
     let rounds = (1..=plain.rounds()).map(|round| [plain.trees(round), &fitted.trees(round)[1..]].concat());

@@ -28,6 +28,8 @@ pub(super) struct Recipe<'a> {
     /// How many trees each round gains. The last number serves for any further rounds.
     pub trees: &'a [usize],
     pub pace: Pace<'a>,
+    /// The constraints that are there for the levels that others see. The last round finds more without them.
+    pub spared_last: &'a [Change],
     /// Of the subscribers that the trees already get right, about so many stand for the rest.
     pub easy_examples: usize,
     /// The examples are drawn again after so many new trees, which will have changed which are hard.
@@ -47,6 +49,7 @@ impl Recipe<'_> {
     pub const TUNING: Self = Self {
         trees: &[],
         pace: Pace::USUAL,
+        spared_last: &[Change::HigherLevel],
         easy_examples: 20_000,
         redraws: &[12],
         audience: None,
@@ -66,7 +69,7 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
     let audience = recipe.audience.unwrap_or(if has_fields { Audience::Everyone } else { Audience::WithoutFields });
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
-        let binds = |change: &Change| !change.spares_last_round() || round < base.rounds();
+        let binds = |change: &Change| round < base.rounds() || !recipe.spared_last.contains(change);
         let changes = Vec::from_iter(recipe.pace.changes.iter().copied().filter(binds));
         let pace = Pace { changes: &changes, ..recipe.pace };
         let allows = |feature: &String| {

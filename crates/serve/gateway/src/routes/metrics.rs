@@ -95,6 +95,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
         reader.control().read(|state| describe_workers(&mut registry, state));
         reader.control().read(|state| describe_programs(&mut registry, state));
     }
+    metrics.census.describe(&mut registry);
     let mut text = String::new();
     encode_registry(&mut text, &registry)?;
     metrics.conclude(text)

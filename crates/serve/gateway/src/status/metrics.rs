@@ -14,8 +14,11 @@ use prometheus_client::registry::Registry;
 use tidewater_model::Position;
 use tidewater_protocol::control::ControlState;
 
+use super::census::Census;
+
 /// What this gateway counts. The cluster's figures are read again for each scrape.
 pub struct Metrics {
+    pub census: Census,
     registry: Registry,
     requests: Family<Outcome, Histogram>,
     updates: Counter,
@@ -50,6 +53,7 @@ impl Metrics {
         let freshness = Histogram::new(exponential_buckets(0.001, SQRT_2, 33));
         registry.register("freshness_seconds", "Time from a write until a superstep shows it", freshness.clone());
         Self {
+            census: Census::default(),
             registry,
             requests,
             updates,
