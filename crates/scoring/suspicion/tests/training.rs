@@ -274,6 +274,28 @@ fn flags_overrule_a_built_in_model_that_is_sure_of_lawful_callers_and_so_do_clea
     assert!(alerts(&network, &reviewed, &fraud) > fraud.len() * 3 / 4);
 }
 
+/// A ring is held together by those who are suspects in the earlier rounds.
+#[test]
+fn under_a_model_from_nothing_a_flag_lowers_no_score_before_the_last_round() {
+    let (edges, mut flags, staff) = flagged_offices(1);
+    let built_in = Model::built_in();
+    let lesson = Evidence::new(edges.clone(), &flags, &[]).learn(&built_in, &built_in, Some(Method::Fresh), &|| {});
+    let mut file: serde_json::Value = lesson.unwrap().model.encode().parse().unwrap();
+    file["rounds"].as_array_mut().unwrap().pop();
+    let earlier_rounds: Model = file.to_string().parse().unwrap();
+    assert_eq!(earlier_rounds.rounds(), 2);
+    let before = Network::new(edges.clone(), &flags, &[]).scores(&earlier_rounds);
+    flags.extend(
+        staff
+            .iter()
+            .step_by(5)
+            .copied()
+            .chain((0..PEOPLE).step_by(50).filter(|&id| edges.iter().any(|it| it.src == id && it.dst != id))),
+    );
+    let after = Network::new(edges, &flags, &[]).scores(&earlier_rounds);
+    assert!(before != after && before.iter().zip(&after).all(|(before, after)| before <= after));
+}
+
 #[test]
 fn a_ring_has_a_flag_only_if_a_member_has() {
     // A path, on which every tenth subscriber is honest.

@@ -1,4 +1,4 @@
-//! Makes the built-in model from seeds, in about twenty minutes of processor time and 8 GB:
+//! Makes the built-in model from seeds, in about forty minutes of processor time and 8 GB:
 //!
 //! ```sh
 //! cargo run --release -p tidewater-suspicion --example default_model -- crates/scoring/suspicion/default-model.json
@@ -17,11 +17,11 @@ const SOCIETIES: Range<u64> = 1_000..3_000;
 const WORLDS: Range<u64> = 1_000..1_400;
 /// Of these, only the ones with the usual habits and rings are made.
 const MORE_WORLDS: Range<u64> = 1_400..2_000;
-const SOCIETIES_WITH_FIELDS: Range<u64> = 1_000..2_600;
-const WORLDS_WITH_FIELDS: Range<u64> = 1_000..1_200;
+const SOCIETIES_WITH_FIELDS: Range<u64> = 1_000..4_200;
+const WORLDS_WITH_FIELDS: Range<u64> = 1_000..1_400;
 /// Everyone is scored in the first round, and few are in the later ones.
-const TREES: [usize; 3] = [96, 160, 160];
-const TREES_FOR_FIELDS: [usize; 3] = [96, 64, 160];
+const TREES: [usize; 5] = [64, 96, 96, 96, 96];
+const TREES_FOR_FIELDS: [usize; 5] = [96, 64, 32, 32, 160];
 /// Satellite networks, international services, and countries whose high termination fees attract fraud.
 const COSTLY: &str = "870+881+882+883+979+53+216+222+224+231+232+235+236+239+243+247+252+257+261+269+290+370+371+373+\
                       500+509+670+674+675+677+678+682+683+685+686+688+690+960";

@@ -3,10 +3,12 @@
 //! Each tree takes a Newton step, and chooses its splits from histograms. Every sum is made by one thread in a fixed
 //! order, so the same examples give the same trees on any machine.
 
+use std::ops::RangeInclusive;
+
 use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
-use super::monotone::{self, Change};
+use super::monotone::{self, Scope};
 use crate::features::FEATURES;
 use crate::forest::{Audience, DEPTH, LEAVES, NO_SPLIT, Split, Tree};
 use crate::network::TASK_MIN;
@@ -68,7 +70,7 @@ pub(super) struct Example<const WIDTH: usize = FEATURES> {
 
 /// How bold the trees are.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace<'a> {
+pub(super) struct Pace {
     /// How much of its Newton step a tree takes.
     pub rate: f32,
     /// How many of its splits a tree uses.
@@ -79,18 +81,17 @@ pub(super) struct Pace<'a> {
     pub gives_points: bool,
     /// Whether each feature offers one threshold at random, and not its best. Few examples are then not learned by heart.
     pub draws_thresholds: bool,
-    /// What no tree may take points for.
-    pub changes: &'a [Change],
+    pub scope: Scope,
 }
 
-impl Pace<'_> {
+impl Pace {
     pub const USUAL: Self = Self {
         rate: 0.3,
         depth: 4,
         ridge: 20.0,
         gives_points: true,
         draws_thresholds: false,
-        changes: &[Change::MoreCalls, Change::Flag, Change::HigherLevel],
+        scope: Scope::Counts { levels: true },
     };
 }
 
@@ -154,9 +155,13 @@ impl Column {
         Self { values, seen: (0..=u8::MAX).filter(|&value| occurs[usize::from(value)]).collect() }
     }
 
-    /// Those that divide the examples.
-    fn thresholds(&self) -> &[u8] {
-        self.seen.split_last().map_or(&[], |(_, lower)| lower)
+    fn highest(&self) -> u8 {
+        self.seen.last().copied().unwrap_or(0)
+    }
+
+    /// One of those that divide the examples, if any does.
+    fn threshold(&self, draw: usize) -> u8 {
+        self.seen[draw % (self.seen.len() - 1).max(1)]
     }
 }
 
@@ -187,11 +192,13 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     let mut leaf_of = vec![0_u8; derivatives.len()];
     for depth in 0..pace.depth {
         let draw = |feature: usize| mix_all([seed, depth as u64, feature as u64]) as usize;
-        let is_drawn = |&feature: &usize| !columns[feature].thresholds().is_empty() && draw(feature).is_multiple_of(2);
+        let is_drawn = |&feature: &usize| columns[feature].highest() > 0 && draw(feature).is_multiple_of(2);
         let features = Vec::from_iter((0..columns.len()).filter(is_drawn));
-        let thresholds = |feature: usize| match columns[feature].thresholds() {
-            all if pace.draws_thresholds => &all[draw(feature) / 2 % all.len()..][..1],
-            all => all,
+        let thresholds = |feature: usize| match &columns[feature] {
+            column if pace.draws_thresholds => {
+                column.threshold(draw(feature) / 2)..=column.threshold(draw(feature) / 2)
+            }
+            column => 0..=column.highest(),
         };
         let best_of = |features: &[usize]| {
             let together = std::array::from_fn(|lane| &columns[features[lane % features.len()]]);
@@ -219,7 +226,7 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
 /// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule
 /// are pooled and take one step together, the worst pair first.
 fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES], pace: Pace) -> [f32; LEAVES] {
-    let moves = monotone::moves(splits, pace.changes);
+    let moves = monotone::moves(splits, pace.scope);
     let mut pool_of: [usize; LEAVES] = std::array::from_fn(|leaf| leaf);
     loop {
         let steps = pool_of.map(|pool| sums[pool].step(pace));
@@ -253,12 +260,12 @@ fn histograms(
 fn best_split(
     feature: u8,
     column: &Column,
-    thresholds: &[u8],
+    thresholds: RangeInclusive<u8>,
     earlier: &[Split],
     mut histograms: Vec<Histogram>,
     pace: Pace,
 ) -> (f32, Split) {
-    let highest = column.seen.last().copied().map_or(0, usize::from);
+    let highest = usize::from(column.highest());
     for histogram in &mut histograms {
         (1..=highest).for_each(|value| histogram[value].add(histogram[value - 1]));
     }
@@ -274,8 +281,8 @@ fn best_split(
     let bound = |threshold| {
         sums_at(threshold)[..2 * histograms.len()].iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>()
     };
-    let mut bounds = Vec::from_iter(thresholds.iter().map(|&threshold| (bound(threshold), threshold)));
-    // The sort is stable, so the first of equal thresholds wins.
+    let mut bounds = Vec::from_iter(thresholds.map(|threshold| (bound(threshold), threshold)));
+    // The sort is stable, so the first of equal thresholds wins, which is a value that was seen.
     bounds.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut best = (f32::MIN, NO_SPLIT);
     for (bound, threshold) in bounds {
@@ -306,7 +313,7 @@ mod tests {
             Example { features, label: Label::certain(features[3] > 200 && features[40] <= 90, 1.0), points: 0 }
         };
         let mut trees = Vec::new();
-        let pace = Pace { rate: 0.4, depth: DEPTH, changes: &[], ..Pace::USUAL };
+        let pace = Pace { rate: 0.4, depth: DEPTH, scope: Scope::Free, ..Pace::USUAL };
         boost((0..4_000).map(example).collect(), &mut trees, 10, pace, Audience::Everyone, &[true; FEATURES]);
         let unseen = (4_000..5_000).map(example);
         assert!(

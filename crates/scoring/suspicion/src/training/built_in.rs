@@ -4,25 +4,13 @@
 use super::Labelled;
 use super::boosting::Pace;
 use super::fitting::{Progress, Recipe, View, fit};
-use super::monotone::Change;
+use super::monotone::Scope;
 use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
 use crate::model::Version;
 use crate::{Model, ModelError};
 
 /// Before its first tree, a new model gives everyone these points in the first round, and in the later ones.
 const PRIOR_POINTS: [i16; 2] = [-400, -240];
-/// The built-in model meets callers unlike any that it learned from, so it is held to what the manual says of mass callers.
-const CHANGES: &[Change] =
-    &[Change::Flag, Change::HigherLevel, Change::LoneCall, Change::Redial, Change::FurtherStranger];
-/// These trees have only the graph to go by. They lean on triangles, and lose too much if levels may only count one way.
-const CHANGES_WITHOUT_FIELDS: &[Change] = &[
-    Change::Flag,
-    Change::LoneCall,
-    Change::Redial,
-    Change::FurtherStranger,
-    Change::TrianglesRegained,
-    Change::ContactResized,
-];
 
 /// Makes a model for calls without fields, with so many trees in each round, and calls `progress` after each round.
 ///
@@ -34,9 +22,8 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.5, depth: DEPTH, ridge: 40.0, changes: CHANGES_WITHOUT_FIELDS, ..Pace::USUAL },
-        spared_last: &[Change::Flag, Change::ContactResized],
-        easy_examples: 200_000,
+        pace: Pace { rate: 0.45, depth: DEPTH, ridge: 60.0, scope: Scope::MassCallers, ..Pace::USUAL },
+        easy_examples: 300_000,
         redraws: &[4, 24],
         ..Recipe::TUNING
     };
@@ -55,13 +42,11 @@ pub fn train_for_fields(
     let base = Model::new(plain.version(), (0..plain.rounds()).map(priors).collect())?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 30.0, changes: CHANGES, ..Pace::USUAL },
+        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 100.0, scope: Scope::Everyone, ..Pace::USUAL },
         easy_examples: 100_000,
         redraws: &[4, 24],
         audience: Some(Audience::WithFields),
         head_start: [0; 2],
-        knows_zone: false,
-        ..Recipe::TUNING
     };
     let fitted = fit(views(networks, 0.0), &base, recipe, progress)?;
     let rounds = (1..=plain.rounds()).map(|round| [plain.trees(round), &fitted.trees(round)[1..]].concat());

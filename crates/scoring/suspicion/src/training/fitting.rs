@@ -4,7 +4,6 @@ use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
 use super::boosting::{self, Example, Label, Pace};
-use super::monotone::Change;
 use crate::forest::{Audience, Forest};
 use crate::network::{Rule, TASK_MIN};
 use crate::standing::{NOTABLE_LEVEL_IN_TRAINING, Standing};
@@ -27,9 +26,7 @@ pub(super) struct View<'a> {
 pub(super) struct Recipe<'a> {
     /// How many trees each round gains. The last number serves for any further rounds.
     pub trees: &'a [usize],
-    pub pace: Pace<'a>,
-    /// The constraints that are there for the levels that others see. The last round finds more without them.
-    pub spared_last: &'a [Change],
+    pub pace: Pace,
     /// Of the subscribers that the trees already get right, about so many stand for the rest.
     pub easy_examples: usize,
     /// The examples are drawn again after so many new trees, which will have changed which are hard.
@@ -40,8 +37,6 @@ pub(super) struct Recipe<'a> {
     /// Without fields and with them, every round but the last gives so many points more than were fitted. Trees that know one week well
     /// would otherwise take doubtful cases to 0 early, where they all tie and are never scored again.
     pub head_start: [i16; 2],
-    /// Whether the model is for the time zone of its examples, and so may ask about hours in UTC.
-    pub knows_zone: bool,
 }
 
 impl Recipe<'_> {
@@ -49,12 +44,10 @@ impl Recipe<'_> {
     pub const TUNING: Self = Self {
         trees: &[],
         pace: Pace::USUAL,
-        spared_last: &[Change::HigherLevel],
         easy_examples: 20_000,
         redraws: &[12],
         audience: None,
         head_start: [0, 48],
-        knows_zone: true,
     };
 }
 
@@ -69,13 +62,9 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
     let audience = recipe.audience.unwrap_or(if has_fields { Audience::Everyone } else { Audience::WithoutFields });
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
-        let binds = |change: &Change| round < base.rounds() || !recipe.spared_last.contains(change);
-        let changes = Vec::from_iter(recipe.pace.changes.iter().copied().filter(binds));
-        let pace = Pace { changes: &changes, ..recipe.pace };
-        let allows = |feature: &String| {
-            changes.iter().all(|it| it.allows(feature)) && (recipe.knows_zone || !feature.starts_with("utc_"))
-        };
-        let is_allowed = Vec::from_iter(features::names().iter().map(allows));
+        let scope = if round < base.rounds() { recipe.pace.scope } else { recipe.pace.scope.in_last_round() };
+        let pace = Pace { scope, ..recipe.pace };
+        let is_allowed = Vec::from_iter(features::names().iter().map(|it| scope.allows(it)));
         let mut trees = base.trees(round).to_vec();
         let (had, added) = (trees.len(), recipe.trees[round.min(recipe.trees.len()) - 1]);
         for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain((added > 0).then_some(added)) {

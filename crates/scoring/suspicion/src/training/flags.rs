@@ -20,14 +20,16 @@ use super::blocks::Blocks;
 use super::boosting::{Label, Pace, Target, chance};
 use super::cases::Cases;
 use super::fitting::{Progress, Recipe, View, fit};
+use super::monotone::Scope;
 use super::quality::{Tally, share};
 use super::{Evidence, FOLDS};
 use crate::{ALERT_SCORE, Model, ModelError};
 
 /// The last round gets most, since it has the last word, and the built-in trees there may have to be undone.
-const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 48], ..Recipe::TUNING };
+const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 24, 24, 48], ..Recipe::TUNING };
 const SECOND_PASS: Recipe =
-    Recipe { trees: &[24, 24, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
+    Recipe { trees: &[24, 24, 16, 16, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
+const EASY_EXAMPLES_WITHOUT_FIELDS: usize = 100_000;
 /// They go into the last round alone, where no level can carry their effect to anyone else.
 const CORRECTION_TREES: usize = 24;
 const CORRECTION_PACE: Pace = Pace { rate: 0.5, ridge: 5.0, gives_points: false, ..Pace::USUAL };
@@ -170,7 +172,7 @@ impl Evidence {
         };
         let trees = Vec::from_iter(repeat_n(0, model.rounds() - 1).chain([CORRECTION_TREES]));
         let recipe = Recipe { trees: &trees, pace: CORRECTION_PACE, redraws: &[], ..Recipe::TUNING };
-        fit(vec![View { network, standings, label: Box::new(label) }], &model, recipe, &|| {})
+        fit(vec![View { network, standings, label: Box::new(label) }], &model, self.adapted(recipe), &|| {})
     }
 
     /// The signs of each of [`Passes::ALL`], before the correction. Each fold of the network is scored by models that learned from the others.
@@ -222,6 +224,13 @@ impl Evidence {
         tallies
     }
 
+    /// The trial's limits were set on networks without fields, and with these constraints. With looser ones it let
+    /// flagged offices through.
+    fn adapted<'a>(&self, recipe: Recipe<'a>) -> Recipe<'a> {
+        let pace = Pace { scope: Scope::MassCallers, ..recipe.pace };
+        if self.has_fields() { recipe } else { Recipe { pace, easy_examples: EASY_EXAMPLES_WITHOUT_FIELDS, ..recipe } }
+    }
+
     fn pass(
         &self,
         pass: Passes,
@@ -246,7 +255,7 @@ impl Evidence {
                         label(it, weight)
                     }),
                 };
-                fit((0..PARTS).map(view).collect(), &model, recipe, progress)
+                fit((0..PARTS).map(view).collect(), &model, self.adapted(recipe), progress)
             };
         if pass == Passes::First {
             let shares = [self.flagged_share(&model, is_taught), MISTAKEN_SHARE * flag_rate];

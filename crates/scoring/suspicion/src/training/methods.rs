@@ -121,7 +121,7 @@ impl Evidence {
         FlagRecall { in_thousandth, in_hundredth, mean: ranking.mean_recall() }
     }
 
-    /// A model with the rounds of `base` that gives about these log odds.
+    /// A model of three rounds that gives about these log odds.
     fn copy(&self, log_odds: &[f32], base: &Model, progress: Progress) -> Result<Model, ModelError> {
         let network = &self.network;
         let label = |it: usize| {

@@ -190,14 +190,15 @@ impl Evidence {
     }
 
     /// A model that knows nothing of subscribers like these. If their calls have no fields, it keeps the trees that
-    /// `base` has for those whose calls have some.
+    /// `base` has for those whose calls have some, in its first two rounds and its last. More than three rounds add
+    /// next to nothing to a model that is fitted to one network, and each is a barrier in every superstep.
     fn blank(&self, base: &Model) -> Model {
         let audience = if self.has_fields() { Audience::Everyone } else { Audience::WithoutFields };
         let round = |round: usize| {
             let kept = base.trees(round).iter().filter(|it| !self.has_fields() && it.audience == Audience::WithFields);
             kept.cloned().chain([built_in::prior(round - 1, audience)]).collect()
         };
-        let model = Model::new(base.version(), (1..=base.rounds()).map(round).collect());
+        let model = Model::new(base.version(), [1, 2, base.rounds()].map(|it| round(it.min(base.rounds()))).into());
         model.expect("it is no larger than the base").with_costly(base.costly().clone())
     }
 

@@ -1,7 +1,10 @@
-//! Monotone constraints: the changes to a subscriber for which no tree may take points.
+//! Monotone constraints, by which no tree can take points from a mass caller for ringing one more stranger, or one again.
 //!
-//! A [`Change`] moves some features one way, so its constraint is an order among a tree's leaves. Each one costs recall,
-//! and an alert stays open whatever its score does next, so there are few. See `journal/mass-callers.md`.
+//! A *stranger* is a contact that was rung once and never rang back, shares no contact, and has a plain standing. At
+//! least half of a *mass caller's* contacts are strangers. Each further one moves some features one way, so the constraint
+//! is an order among a tree's leaves. Whether it binds others than mass callers depends on its [`Scope`].
+//! That is for the built-in model. It costs a team's own model too much recall, so that is held to [little](Scope::Counts).
+//! See `journal/mass-callers.md` and `journal/learning-from-nothing.md`.
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -9,160 +12,221 @@ use std::sync::LazyLock;
 use crate::features::{self, REACH};
 use crate::forest::Split;
 
-/// Something that happens to a subscriber.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Change {
-    /// Its counts of contacts, calls or seconds rise.
-    MoreCalls,
-    /// It is flagged, or someone near it is.
-    Flag,
-    /// The level of someone near it rises. With [`Change::Flag`] in the rounds before the last, a flag lowers nobody's
-    /// level there, and so whoever carried a ring's label still does.
-    HigherLevel,
-    /// It has only rung strangers, none of whom has rung back or has a level, and it rings another.
-    LoneCall,
-    /// Such a caller rings one again.
-    Redial,
-    /// It has 128 contacts or more, three quarters of them strangers, and rings another. If that is its 256th contact,
-    /// it also loses its triangles.
-    FurtherStranger,
-    /// Such a caller has its triangles back. With the last, they count neither for it nor against it.
-    TrianglesRegained,
-    /// A contact becomes busy or a hub, or ceases to be one. A level that followed that would act back on the contact.
-    ContactResized,
-}
+/// The features of an activity that rise when a number makes more of the same calls in the same hours.
+const VOLUMES: [&str; 12] = [
+    "voice_calls",
+    "seconds",
+    "texts",
+    "unanswered",
+    "busiest_day",
+    "busiest_hour",
+    "hourly_records",
+    "hourly_seconds",
+    "abroad_calls",
+    "abroad_seconds",
+    "abroad_busiest_day",
+    "costly_seconds",
+];
+/// Those that rise when it makes them at other hours.
+const SPANS: [&str; 5] = ["days", "span_days", "active_hours", "hours_of_day", "abroad_days"];
+/// Those that more calls to strangers can move either way, as can the shares of hours in UTC.
+const WAVERING: [&str; 10] = [
+    "busiest_day_share",
+    "busiest_hour_share",
+    "hourly_records",
+    "hourly_seconds",
+    "quiet_share",
+    "shift_share",
+    "abroad_busiest_day_share",
+    "abroad_callees",
+    "cold_out_to_unclosed",
+    "other_digits",
+];
+/// Nor may a flag or a suspect among the users of its handsets speak for a number.
+const ACCOMPLICES: [&str; 3] = ["handset_flagged", "handset_suspects", "handset_suspect_share"];
+/// Far more SIMs than a gang has are the sign of an id that a factory gave to many handsets.
+const GANG_SIMS_MAX: u8 = 16;
 
-/// What a change does to a feature.
-#[derive(Clone, Debug)]
-struct Effect {
-    /// The values that the feature can have, before and after. The leaves outside are free.
-    range: RangeInclusive<u8>,
-    may_rise: bool,
-    may_fall: bool,
+/// Whom a further stranger must cost no points.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// Other leaves are free, so that a closed group can count as suspect. Trees without fields have little else to go by.
+    MassCallers,
+    /// Any number, at any hour.
+    Everyone,
+    /// Nobody. Only the counts of contacts, calls, seconds and flags must cost no points as they rise, and with `levels`
+    /// nor must others' levels. A flag then lowers no level, so whoever carried a ring's label still does.
+    Counts { levels: bool },
+    /// Nobody, and nothing else is constrained.
+    Free,
 }
 
 /// The features that count levels, but can fall as those rise.
-const WAVERING: [&str; 6] =
+const WAVERING_WITH_LEVELS: [&str; 6] =
     ["unsuspected", "suspect_out_share", "suspect_digits", "suspect_common", "suspect_density", "other_common"];
-const OF_LARGE_CONTACTS: [&str; 3] = ["hubs", "busy", "busy_and_warm"];
-/// The features that only triangles give, besides those of `knit` and `tight` contacts.
-const OF_TRIANGLES: [&str; 4] = ["closed_share", "triangles", "clustering", "suspect_density"];
-/// The shares and means that a stranger lowers, with the most that each can be if three in four contacts are strangers.
-const DILUTED: [(&str, u8); 7] = [
-    ("mutual_share", 25),
-    ("knit_share", 25),
-    ("closed_share", 25),
-    ("clustering", 6),
-    ("suspect_share", 25),
-    ("all.mean_level", 30),
-    ("level_by_calls", 88),
-];
 
-/// By change, and then by feature.
-static EFFECTS: LazyLock<[Vec<Effect>; 8]> = LazyLock::new(|| {
-    use Change::*;
-    let changes = [MoreCalls, Flag, HigherLevel, LoneCall, Redial, FurtherStranger, TrianglesRegained, ContactResized];
-    changes.map(|change| features::names().iter().map(|feature| change.effect(feature)).collect())
+/// The features that [`Scope::Counts`] constrains, without others' levels and with them.
+static RISING: LazyLock<[Vec<bool>; 2]> = LazyLock::new(|| {
+    let rises = |feature: &str, levels: bool| {
+        let is_count = REACH.contains(&feature) || ["voice_calls", "texts", "seconds", "level"].contains(&feature);
+        is_count || feature.contains("flagged") || levels && (feature.contains("level") || feature.contains("suspect"))
+    };
+    [false, true].map(|levels| features::names().iter().map(|feature| rises(feature, levels)).collect())
 });
 
-impl Change {
-    /// Whether trees under its constraint have any use for a feature.
+impl Scope {
+    /// Whether a tree may ask about a feature.
     pub fn allows(self, feature: &str) -> bool {
         match self {
-            Self::HigherLevel => !WAVERING.contains(&feature),
-            Self::ContactResized => !OF_LARGE_CONTACTS.contains(&feature),
+            Self::Everyone => !(WAVERING.contains(&feature) || feature.starts_with("utc_")),
+            Self::Counts { levels: true } => !WAVERING_WITH_LEVELS.contains(&feature),
             _ => true,
         }
     }
 
-    fn effect(self, feature: &str) -> Effect {
-        let any = 0..=u8::MAX;
-        let has = |words: &[&str]| words.iter().any(|word| feature.contains(word));
-        let is_of_suspicion = has(&["flagged", "level", "suspect"]);
-        let is_of_triangles =
-            feature.starts_with("knit") || has(&["tight", "common"]) || OF_TRIANGLES.contains(&feature);
-        let is_zero_if_lone =
-            feature != "unsuspected" && !has(&["handset"]) && (is_of_suspicion || is_of_triangles || has(&["mutual"]));
-        let diluted = DILUTED.iter().find(|it| it.0 == feature);
-        let (range, may_rise, may_fall) = match (self, feature) {
-            // The subscriber's own level rises, since the round before is constrained too.
-            (_, "level") => (any, true, false),
-            (Self::MoreCalls | Self::LoneCall | Self::Redial, "voice_calls" | "texts" | "seconds") => {
-                (any, true, false)
-            }
-            (Self::MoreCalls, _) => (any, REACH.contains(&feature), false),
-            (Self::Flag, _) => (any, has(&["flagged"]), false),
-            (Self::HigherLevel, _) => {
-                (any, has(&["level", "suspect"]) || WAVERING.contains(&feature), WAVERING.contains(&feature))
-            }
-
-            (Self::LoneCall | Self::Redial, "out_share") => (100..=100, false, false),
-            (Self::LoneCall | Self::Redial, "flagged") => (any, false, false),
-            (Self::LoneCall | Self::Redial, _) if is_zero_if_lone => (0..=0, false, false),
-            (Self::LoneCall, _) => (any, REACH.contains(&feature), false),
-            (Self::Redial, "warm.contacts" | "heavy.contacts" | "open.contacts" | "warm_out") => (any, true, false),
-            (Self::Redial, "repeated_share" | "top_digits" | "mean_digits" | "other_digits") => (any, true, false),
-            (Self::Redial, "cold_out.contacts" | "cold_out_share" | "cold_out_to_unclosed") => (any, false, true),
-            (Self::Redial, _) => (any, false, false),
-
-            (Self::ContactResized, _) => (any, false, false),
-            (Self::TrianglesRegained, _) => (Self::FurtherStranger.effect(feature).range, is_of_triangles, false),
-            (Self::FurtherStranger, _) if diluted.is_some() => (0..=diluted.map_or(0, |it| it.1), false, true),
-            (Self::FurtherStranger, "all.contacts") => (128..=u8::MAX, true, false),
-            (Self::FurtherStranger, "out_share") => (75..=100, true, false),
-            (Self::FurtherStranger, "cold_out_share") => (any, true, false),
-            (Self::FurtherStranger, "repeated_share" | "mean_digits" | "cold_out.mean_level" | "second_level") => {
-                (any, false, true)
-            }
-            (Self::FurtherStranger, "open.mean_level" | "unknit_mutual_share" | "other_digits") => (any, true, true),
-            (Self::FurtherStranger, "cold_out_to_unclosed" | "other_common") => (any, true, true),
-            (Self::FurtherStranger, _) => (any, REACH.contains(&feature) || has(&["open."]), is_of_triangles),
-        };
-        Effect { range, may_rise, may_fall }
+    /// The last round's levels carry no label, and it finds more if it may read others' levels either way.
+    pub fn in_last_round(self) -> Self {
+        if let Self::Counts { .. } = self { Self::Counts { levels: false } } else { self }
     }
 }
 
-/// The pairs of leaves, one answer apart, such that one of the changes may take a subscriber from the first to the second.
-pub(super) fn moves(splits: &[Split], changes: &[Change]) -> Vec<(usize, usize)> {
-    let mut moves = Vec::new();
-    for &change in changes {
-        let bits = |test: &dyn Fn(&Effect, u8) -> bool| {
-            let effect = |split: &Split| &EFFECTS[change as usize][usize::from(split.feature)];
-            splits.iter().fold(0, |bits, split| 2 * bits + usize::from(test(effect(split), split.threshold)))
-        };
-        let always = bits(&|effect, threshold| *effect.range.start() > threshold);
-        let settled = always | bits(&|effect, threshold| *effect.range.end() <= threshold);
-        let (rising, falling) = (bits(&|effect, _| effect.may_rise), bits(&|effect, _| effect.may_fall));
-        for from in (0..1 << splits.len()).filter(|leaf| leaf & settled == always) {
-            let movable = (rising & !from | falling & from) & !settled;
-            moves.extend((0..splits.len()).filter(|bit| movable >> bit & 1 == 1).map(|bit| (from, from ^ 1 << bit)));
+/// How a feature of a mass caller moves as it rings more strangers.
+struct Trend {
+    /// The values that a mass caller can have.
+    range: RangeInclusive<u8>,
+    /// The value that the feature moves towards.
+    limit: u8,
+    /// Whether the range holds however often each stranger is rung. Only such a range frees the leaves outside it, so
+    /// the counts of a caller that repeats its calls are constrained too.
+    frees_leaves: bool,
+}
+
+static TRENDS: LazyLock<Vec<Option<Trend>>> = LazyLock::new(|| features::names().iter().map(|it| trend(it)).collect());
+
+/// A range's far end is that of a caller whose other contacts, half of all, are as unlike strangers as can be.
+fn trend(feature: &str) -> Option<Trend> {
+    let (range, limit, frees_leaves) = match feature {
+        "out_share" => (50..=100, 100, true),
+        "mutual_share" | "unknit_mutual_share" | "knit_share" | "closed_share" => (0..=50, 0, true),
+        "clustering" => (0..=25, 0, true),
+        "cold_out_share" => (50..=100, 100, false),
+        "cold_out_to_unclosed" => (50..=u8::MAX, 100, false),
+        "repeated_share" | "suspect_share" => (0..=50, 0, false),
+        "mean_digits" | "other_digits" => (10..=45, 10, false),
+        "all.mean_level" | "cold_out.mean_level" => (0..=60, 0, false),
+        "level_by_calls" => (0..=106, 0, false),
+        "other_common" => (0..=124, 0, false),
+        // The caller's own level rises because the round before is constrained.
+        _ if feature == "level" || REACH.contains(&feature) || SPANS.contains(&feature) => {
+            (0..=u8::MAX, u8::MAX, false)
         }
+        _ if VOLUMES.contains(&feature) || ACCOMPLICES.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
+        "handset_sims" | "handset_all_sims" => (0..=GANG_SIMS_MAX, GANG_SIMS_MAX, false),
+        _ => return None,
+    };
+    Some(Trend { range, limit, frees_leaves })
+}
+
+/// How a feature of a mass caller moves as it rings a stranger again, while none of its contacts has a level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Redial {
+    Rises,
+    Falls,
+    Stays,
+    StaysZero,
+}
+
+static REDIALS: LazyLock<Vec<Redial>> = LazyLock::new(|| features::names().iter().map(|it| redial(it)).collect());
+
+fn redial(feature: &str) -> Redial {
+    match feature {
+        "warm.contacts" | "heavy.contacts" | "open.contacts" | "warm_out" | "level" => Redial::Rises,
+        "repeated_share" | "top_digits" | "mean_digits" | "other_digits" => Redial::Rises,
+        _ if VOLUMES.contains(&feature) => Redial::Rises,
+        "cold_out.contacts" | "cold_out_share" | "cold_out_to_unclosed" => Redial::Falls,
+        _ if feature == "unsuspected" || ACCOMPLICES.contains(&feature) => Redial::Stays,
+        _ if feature.contains("level") || feature.contains("suspect") => Redial::StaysZero,
+        _ => Redial::Stays,
+    }
+}
+
+/// The pairs of leaves such that more calls to strangers may take a caller from the first to the second.
+pub(super) fn moves(splits: &[Split], scope: Scope) -> Vec<(usize, usize)> {
+    let bits = |test: &dyn Fn(Split) -> bool| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(test(split)));
+    match scope {
+        Scope::Free => return Vec::new(),
+        Scope::Counts { levels } => {
+            let rising = bits(&|split| RISING[usize::from(levels)][usize::from(split.feature)]);
+            let steps =
+                (0..1 << splits.len()).flat_map(|from| (0..splits.len()).map(move |bit| (from, from | 1 << bit)));
+            return steps.filter(|(from, to)| (from ^ to) & rising != 0).collect();
+        }
+        Scope::MassCallers | Scope::Everyone => {}
+    }
+    let mut leaves = Vec::from_iter((0..1 << splits.len()).filter(|&leaf| !is_free(splits, leaf)));
+    let [rising, falling] = [true, false].map(|way| bits(&|split| is_crossed_upwards(split) == Some(way)));
+    let mut moves = Vec::from_iter(moves_among(&leaves, rising, falling));
+
+    let [rising, falling, zero] = [Redial::Rises, Redial::Falls, Redial::StaysZero]
+        .map(|way| bits(&|split| REDIALS[usize::from(split.feature)] == way));
+    leaves.retain(|leaf| leaf & zero == 0);
+    moves.extend(moves_among(&leaves, rising, falling));
+
+    if scope == Scope::Everyone {
+        let [rising, falling] =
+            [true, false].map(|way| bits(&|split| is_crossed_upwards_by_anyone(split) == Some(way)));
+        moves.extend(moves_among(&Vec::from_iter(0..1 << splits.len()), rising, falling));
     }
     moves
+}
+
+/// The pairs of leaves that differ only in that some `rising` bits are set, or some `falling` ones cleared.
+fn moves_among(leaves: &[usize], rising: usize, falling: usize) -> impl Iterator<Item = (usize, usize)> {
+    let pairs = leaves.iter().flat_map(|&from| leaves.iter().map(move |&to| (from, to)));
+    pairs.filter(move |&(from, to)| from != to && to & !from & !rising == 0 && from & !to & !falling == 0)
+}
+
+/// `None` if no mass caller crosses this split by ringing a stranger.
+fn is_crossed_upwards(Split { feature, threshold }: Split) -> Option<bool> {
+    let Trend { range, limit, .. } = TRENDS[usize::from(feature)].as_ref()?;
+    (*range.start()..*range.end()).contains(&threshold).then_some(*limit > threshold)
+}
+
+/// The same for any caller, whose features may begin outside a mass caller's range.
+fn is_crossed_upwards_by_anyone(Split { feature, threshold }: Split) -> Option<bool> {
+    let Trend { range, limit, .. } = TRENDS[usize::from(feature)].as_ref()?;
+    (*limit != GANG_SIMS_MAX || threshold < GANG_SIMS_MAX).then_some(limit > range.start())
+}
+
+fn is_free(splits: &[Split], leaf: usize) -> bool {
+    splits.iter().rev().enumerate().any(|(bit, split)| match &TRENDS[usize::from(split.feature)] {
+        Some(Trend { range, frees_leaves: true, .. }) if leaf >> bit & 1 == 1 => *range.end() <= split.threshold,
+        Some(Trend { range, frees_leaves: true, .. }) => *range.start() > split.threshold,
+        _ => false,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::iter::repeat_n;
 
-    use tidewater_model::Weights;
     use tidewater_model::hash::mix_all;
+    use tidewater_model::{Activity, ActivityEditor, CallRecord, Weights, Window};
+    use tidewater_workload::{Records, START_TIME, Survey};
 
     use super::*;
-    use crate::features::Contact;
-    use crate::model::Version;
+    use crate::features::{Contact, Features};
+    use crate::fields::{Calling, FieldFeatures};
     use crate::standing::Standing;
     use crate::{Model, forest};
 
-    fn stranger(made: u32) -> Contact {
-        Contact { weights: Weights { made, received: 0 }, common: 0, standing: Standing::new(1, false, false) }
-    }
-
-    /// Up to 32 contacts of one to three kinds, so that features reach the ends of their ranges.
-    fn circle(seed: u64) -> Vec<Contact> {
-        let count = mix_all([seed, 0]) % 33;
+    /// The features of a random mass caller as it rings more and more strangers, while its own level rises.
+    fn attack(seed: u64) -> Vec<Features> {
+        let draw = |what: u64, count: u64| mix_all([seed, what]) % count;
+        let count = draw(0, 33);
+        // The contacts are of only one or two kinds, so that features reach the ends of their ranges.
         let contact = |nth: u64| {
-            let draw = |what: u64, count: u64| mix_all([seed, what, nth % (1 + seed % 3)]) % count;
+            let draw = |what: u64, count: u64| draw(10 * what + nth % (1 + draw(1, 2)), count);
             let (made, received) = [(1, 0), (0, 1), (2, 0), (1, 1), (0, 9), (99, 99)][draw(1, 6) as usize];
             let standing = Standing::new(draw(2, 80) as usize, draw(3, 5) == 0, false);
             Contact {
@@ -171,68 +235,105 @@ mod tests {
                 standing: standing.at_level(draw(6, 16) as u8),
             }
         };
-        (0..count).map(contact).collect()
-    }
-
-    /// The change has the effects that are stated, and no round of the built-in model that it binds takes points for it.
-    fn check(change: Change, seed: u64, before_and_after: [Vec<Contact>; 2]) {
-        let own = Standing::new(1, seed.is_multiple_of(4), false).at_level((seed % 16) as u8);
-        let [before, after] = before_and_after.map(|it| Version::Four.seen(features::count(own, it.into_iter())));
-        for (feature, Effect { range, may_rise, may_fall }) in EFFECTS[change as usize].iter().enumerate() {
-            let (from, to) = (before[feature], after[feature]);
-            let is_stated = range.contains(&from) && range.contains(&to);
-            let is_stated = is_stated && (to <= from || *may_rise) && (to >= from || *may_fall);
-            assert!(is_stated, "seed {seed}: {} went from {from} to {to}", features::names()[feature]);
-        }
-        let model = Model::built_in();
-        // The trees without fields, which are the ones asked here, are free of the others in some rounds.
-        let rounds = match change {
-            Change::HigherLevel => 0,
-            Change::Flag => model.rounds() - 1,
-            _ => model.rounds(),
+        let plain = Standing::new(1, false, false);
+        let stranger = Contact { weights: Weights { made: 1, received: 0 }, common: 0, standing: plain };
+        let with_strangers = |strangers: u64| {
+            let level = (draw(2, 12) + strangers / 30) as u8;
+            let own = Standing::new(1, draw(3, 4) == 0, false).at_level(level);
+            features::count(own, (0..count).map(contact).chain(repeat_n(stranger, strangers as usize)))
         };
-        for round in 1..=rounds {
-            let points = [&before, &after].map(|it| forest::points(model.trees(round), it));
-            assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
-        }
+        (count.max(1)..140).map(with_strangers).collect()
     }
 
     #[test]
-    fn a_further_stranger_costs_a_large_caller_no_points_even_if_it_ends_its_triangles() {
-        for (seed, size) in (0..400).flat_map(|seed| (128..=260).step_by(3).chain([255]).map(move |it| (seed, it))) {
-            let contacts = |size: usize| {
-                let circle = circle(seed).into_iter();
-                let circle = circle.map(|it| Contact { common: if size > 255 { 0 } else { it.common }, ..it });
-                circle.chain(repeat_n(stranger(1), size)).take(size).collect()
-            };
-            check(Change::FurtherStranger, seed, [size, size + 1].map(contacts));
-        }
-    }
-
-    #[test]
-    fn ringing_a_stranger_again_costs_a_lone_caller_no_points() {
-        for seed in 0..100 {
-            let mut calls = vec![1; 1 + seed as usize % 40];
-            for call in 0..200 {
-                let before = calls.clone();
-                calls[mix_all([seed, call]) as usize % before.len()] += 1;
-                check(Change::Redial, seed, [&before, &calls].map(|it| it.iter().copied().map(stranger).collect()));
+    fn every_feature_that_a_stranger_moves_keeps_to_its_trend() {
+        let names = features::names();
+        for pair in (0..1_000).flat_map(|seed| attack(seed).windows(2).map(<[_]>::to_vec).collect::<Vec<_>>()) {
+            for (feature, (&before, &after)) in pair[0].iter().zip(&pair[1]).enumerate() {
+                let is_expected = TRENDS[feature].as_ref().map_or(before == after, |trend| {
+                    let towards_limit = before.min(trend.limit)..=before.max(trend.limit);
+                    trend.range.contains(&before) && towards_limit.contains(&after)
+                });
+                assert!(is_expected, "{} went from {before} to {after}", names[feature]);
             }
         }
     }
 
     #[test]
-    fn a_contacts_flag_or_higher_level_costs_no_points() {
-        for seed in 0..2_000 {
-            let before = circle(seed);
-            for nth in 0..before.len() {
-                let (mut after, standing) = (before.clone(), before[nth].standing);
-                let marked = Standing::new(if standing.is_busy() { 80 } else { 1 }, true, false);
-                let level = (standing.level() + nth as u8 % 8).min(15);
-                after[nth].standing = marked.at_level(standing.level());
-                check(Change::Flag, seed, [before.clone(), after.clone()]);
-                after[nth].standing = standing.at_level(level);
-                check(Change::HigherLevel, seed, [before.clone(), after]);
+    fn ringing_a_stranger_again_moves_each_feature_as_expected_and_costs_no_points_in_any_round() {
+        let (names, model) = (features::names(), Model::built_in());
+        for seed in 0..300 {
+            let draw = |what: [u64; 2], count: u64| mix_all([seed, what[0], what[1]]) % count;
+            let others = draw([0, 0], 20);
+            let other = |nth| Contact {
+                weights: Weights { made: draw([1, nth], 20) as u32, received: 1 + draw([2, nth], 20) as u32 },
+                common: draw([3, nth], others) as u32,
+                standing: Standing::new(draw([4, nth], 80) as usize, draw([5, nth], 5) == 0, false),
+            };
+            let plain = Standing::new(1, false, false);
+            let stranger = |&made: &u32| Contact { weights: Weights { made, received: 0 }, common: 0, standing: plain };
+            let count =
+                |calls: &[u32]| features::count(plain, (0..others).map(other).chain(calls.iter().map(stranger)));
+            let mut calls = vec![1; (others + 1 + draw([6, 0], 20)) as usize];
+            for call in 0..200 {
+                let before = count(&calls);
+                let callee = draw([7, call], calls.len() as u64);
+                calls[callee as usize] += 1;
+                let after = count(&calls);
+                for (feature, (before, after)) in before.into_iter().zip(after).enumerate() {
+                    let is_expected = match REDIALS[feature] {
+                        Redial::Rises => before <= after,
+                        Redial::Falls => before >= after,
+                        Redial::Stays => before == after,
+                        Redial::StaysZero => after == 0,
+                    };
+                    assert!(is_expected, "{} went from {before} to {after}", names[feature]);
+                }
+                for round in 1..=model.rounds() {
+                    let points = [&before, &after].map(|it| forest::points(model.trees(round), it));
+                    assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn no_round_of_the_built_in_model_takes_points_for_more_of_the_same_calls_at_any_hour() {
+        let model = Model::built_in();
+        let Records { mut calls, roles, .. } = Records::new(Survey::new(5_000, 1)).unwrap();
+        calls.retain(|call| roles.contains_key(&call.src));
+        calls.sort_unstable();
+        let window = Window::new(7 * 86_400);
+        for calls in calls.chunk_by(|one, next| one.src == next.src) {
+            let caller = calls[0].src;
+            let records = Vec::from_iter(calls.iter().map(|call| call.record()));
+            let of_contacts = attack(caller)[0];
+            // Each repetition is at other times of the last six days.
+            let again = |time: u64| {
+                let earlier = move |nth| (mix_all([caller, time, nth]) % (6 * 86_400)) as u32;
+                (0..).zip(&records).map(move |(nth, &it)| CallRecord { time: START_TIME - earlier(nth), ..it })
+            };
+            let repeated = [1, 2, 3, 10].map(|times| {
+                let (mut editor, records) = (ActivityEditor::default(), Vec::from_iter((0..times).flat_map(again)));
+                let edited = editor.edit(Activity::new(caller, window, &[]), START_TIME, &records);
+                let calling = Calling::of(Activity::new(caller, window, edited.bytes), model.costly()).unwrap();
+                features::with_fields(of_contacts, &FieldFeatures::of(&calling))
+            });
+            for round in 1..=model.rounds() {
+                let points = repeated.each_ref().map(|it| forest::points(model.trees(round), it));
+                assert!(points.is_sorted(), "caller {caller}, round {round}: {points:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_round_of_the_built_in_model_takes_points_for_a_stranger() {
+        let model = Model::built_in();
+        for seed in 0..500 {
+            let attack = attack(seed);
+            for round in 1..=model.rounds() {
+                let points = Vec::from_iter(attack.iter().map(|it| forest::points(model.trees(round), it)));
+                assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
             }
         }
     }

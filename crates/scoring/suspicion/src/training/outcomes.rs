@@ -13,7 +13,7 @@ use crate::{Model, ModelError};
 
 /// What one network's outcomes add to a model.
 const TUNING: Recipe = Recipe {
-    trees: &[96, 48, 96],
+    trees: &[96, 48, 24, 24, 96],
     pace: Pace { depth: DEPTH, ridge: 10.0, draws_thresholds: true, ..Pace::USUAL },
     redraws: &[6, 24, 56],
     head_start: [64, 128],
@@ -26,7 +26,7 @@ const FROM_NOTHING: Recipe = Recipe { trees: &[200, 64, 224], pace: Pace { rate:
 pub enum Start {
     /// With a model's trees, which know frauds that one network may lack.
     Trees,
-    /// With none. Added trees cannot take back what a model gives for more calls, so that may do better.
+    /// With none, and with three rounds. Added trees cannot take back what a model gives for more calls, so that may do better.
     Nothing,
 }
 
@@ -78,7 +78,7 @@ impl Labelled {
         Ok(self.quality_of(&scores))
     }
 
-    /// Fits a model with the rounds of `base`, and calls `progress` after each round.
+    /// Fits a model, and calls `progress` after each round.
     pub fn tune(&self, base: &Model, start: Start, progress: Progress) -> Result<Model, ModelError> {
         self.fit(base, start, &|_| true, progress)
     }

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
 use super::boosting::{self, Example, Label, Pace, Target};
+use super::monotone::Scope;
 use super::profiles::{self, MARK_COLUMNS, Profile, WIDTH};
 use super::ranking::Ranking;
 use super::{Evidence, FOLDS};
@@ -15,7 +16,7 @@ use crate::network::TASK_MIN;
 use crate::standing::POINTS_PER_LOG_ODDS;
 
 /// A few hundred flags are easily learned by heart. Random thresholds and a heavy ridge prevent that.
-const PACE: Pace = Pace { rate: 0.2, ridge: 100.0, draws_thresholds: true, changes: &[], ..Pace::USUAL };
+const PACE: Pace = Pace { rate: 0.2, ridge: 100.0, draws_thresholds: true, scope: Scope::Free, ..Pace::USUAL };
 const TREES: usize = 100;
 /// The trees that only choose the examples.
 const ROUGH_TREES: usize = 40;
