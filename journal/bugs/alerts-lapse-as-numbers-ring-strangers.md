@@ -1,6 +1,6 @@
 # Some alerts lapse as their numbers begin to ring strangers
 
-From the project's own records. **It is open,** though [rarer with fields](redialling-over-days-ends-an-alert.md). An independent tester (a model) also saw a ring's member fall by 56 points at its 1,025th contact, under an earlier model.
+From the project's own records. Scores still fall, less often [with fields](redialling-over-days-ends-an-alert.md), but [an alert now stays open](../lasting-alerts.md) when they do. **The fall at the 256th contact is open,** after [four more trainings](../learning-from-nothing.md#the-built-in-model). An independent tester (a model) also saw a ring's member fall by 56 points at its 1,025th contact, under an earlier model.
 
 ## Cause
 
@@ -26,4 +26,4 @@ No constraint on trees can rule out those two falls. At the 256th contact a numb
 
 ## Test
 
-`open_bug_alerts_can_lapse_as_their_numbers_ring_strangers` is expected to fail. `the_score_of_a_rings_member_does_not_drop_at_its_1025th_contact` holds any later model to the 36 rings.
+`open_bug_the_score_of_a_rings_member_can_drop_at_its_256th_contact` is expected to fail. `the_score_of_a_rings_member_does_not_drop_at_its_1025th_contact` holds any later model to the 36 rings.

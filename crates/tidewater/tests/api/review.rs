@@ -10,7 +10,7 @@ use tidewater_client::{ReviewItem, ReviewPart};
 use super::*;
 
 async fn cluster_with_a_week() -> Cluster {
-    let cluster = start(&["--workers", "2", "--window", "7d"]).await;
+    let cluster = start(&["--workers", "2", "--window", "7d", "--programs", "suspicion"]).await;
     let run = |arguments: &str| run(&cluster, &Vec::from_iter(arguments.split(' '))).unwrap();
     run("simulate --society towns --fields --subscribers 6000 --seed 2 --out week");
     run("import week/base.csv --duration duration --kind kind --answered answered --imei imei --cell cell");
@@ -108,7 +108,16 @@ async fn trees_that_are_fitted_to_exported_features_score_as_those_features_say(
     import(&cluster, &rounds).unwrap();
     let model = cluster.dir().join("own.json");
     cluster.supervisor().stop();
-    cluster.resume(&["--workers", "2", "--window", "7d", "--model", model.to_str().unwrap()]);
+    cluster.resume(&[
+        "--workers",
+        "2",
+        "--window",
+        "7d",
+        "--programs",
+        "suspicion",
+        "--model",
+        model.to_str().unwrap(),
+    ]);
     apply(&cluster, "later", &[Change::Clear(cleared)]).await;
 
     let found = cluster.client().lookup(&Vec::from_iter(first.keys().copied()), Wanted::LATEST).await.unwrap().value;
