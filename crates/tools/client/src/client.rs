@@ -20,8 +20,8 @@ use tidewater_api::{
     Comparison, ComparisonWanted, Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd,
     IdsWanted, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved, Interest, LogEnd, Marked,
     MigrationCap, Neighbourhoods, Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation,
-    ReservedIds, Retirement, Review, Ring, Rings, Screening, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
-    SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    ReservedIds, Retirement, Review, Ring, Rings, Screening, Serving, ShadowOrder, Skip, Skipped, SourceList,
+    SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Bounds, BulkChunk, ClusterId, Import, Position, Source, Superstep, Until, VertexId};
 
