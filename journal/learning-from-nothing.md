@@ -13,10 +13,11 @@ Figures are recall of unflagged fraud at one false alarm in a thousand, as the m
 | Easier / harder | Before | After |
 |---|--:|--:|
 | From flags | .59 / .34 | .89 / .58 |
-@WEEK@
 | From another week's outcomes | .99 / .88 | 1.00 / .96 |
 | As shipped | .44 / .27 | The same model |
 | Average precision on BUPT's real calls, from flags | .44 | .48 |
+
+Learning from flags on a million numbers without fields took 99 s of processor time and 1.0 GB, reading included.
 
 The aim on BUPT was .50. The teacher reaches .55, but .47 without its contacts' habits, which a cluster does not have. The two columns drew different tenths of its fraud as flags.
 
@@ -71,7 +72,7 @@ What is left to try is a definition in which a large caller keeps the triangles 
 
 With fields, three rounds and those constraints had .49 / .22 against .44 / .27, and the same recall on societies. That is no reason to change everyone's scores.
 
-So three rounds are the default only for models from nothing. @TIME@
+So three rounds are the default only for models from nothing.
 
 Common neighbours are still counted for every model. Labels pass between contacts that have one, whatever the trees ask, so leaving them out needs a new version of the definition.
 
@@ -81,4 +82,4 @@ The points of a subscriber's own level were left out of the themes, and so ended
 
 ## Importing
 
-Leaves that ask five questions between them share an oblivious tree, also across LightGBM's trees, and are rounded only once they are added up. @NOTEBOOK@
+Leaves that ask five questions between them share an oblivious tree, also across LightGBM's trees, and are rounded only once they are added up. In the notebook, 100 trees of six leaves became 99, 51 and 25 in the three rounds. The last round's reported error was 1.4 points, and 11.6 at most. The 29 scores that could be compared differed from LightGBM's by 0.6, and 1.8 at most.
