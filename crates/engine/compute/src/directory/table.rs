@@ -1,30 +1,37 @@
-//! A map from ids to places, in which a lookup costs one line of the cache.
+//! A map from ids to places, in which a lookup waits for memory once.
 //!
 //! A library's hash map keeps its tags apart from its entries, and has no way to ask for either ahead of time. This is
 //! linear probing over entries that have parity. The hash is keyed, since outsiders choose the ids.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Checked, Place, VertexRef, prefetch};
+use tidewater_graph::{Checked, Place, VertexRef, prefetch_all};
 use tidewater_model::VertexId;
 use tidewater_model::hash::{TableKey, below, mix};
 
 const BUCKETS_MIN: usize = 16;
+/// Most lookups end within so many.
+const FETCHED_BUCKETS: usize = 5;
 /// How full the buckets are when they are made, and when they are made again.
-const FILL_PERCENT_MIN: usize = 56;
-const FILL_PERCENT_MAX: usize = 78;
+const FILL_PERCENT_MIN: usize = 68;
+const FILL_PERCENT_MAX: usize = 84;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 struct Entry {
     id: VertexId,
-    place: Place,
-    is_used: u8,
+    /// One more than the place's bits, so that zeros are no entry.
+    place: u16,
 }
 
 impl Entry {
     #[inline]
+    fn new(id: VertexId, place: Place) -> Self {
+        Self { id, place: place.to_bits().checked_add(1).expect("no cluster has that many workers") }
+    }
+
+    #[inline]
     fn place(self) -> Option<Place> {
-        (self.is_used != 0).then_some(self.place)
+        self.place.checked_sub(1).map(Place::from_bits)
     }
 }
 
@@ -43,7 +50,8 @@ impl PlaceTable {
 
     #[inline]
     pub(super) fn prefetch(&self, id: VertexId) {
-        prefetch(&self.buckets[self.ideal(id)]);
+        let ideal = self.ideal(id);
+        prefetch_all(&self.buckets[ideal..self.buckets.len().min(ideal + FETCHED_BUCKETS)]);
     }
 
     #[inline]
@@ -59,7 +67,7 @@ impl PlaceTable {
             (None, None) => {}
             (Some(_), None) => self.remove(bucket),
             (_, Some(place)) => {
-                self.buckets[bucket] = Checked::new(Entry { id, place, is_used: 1 });
+                self.buckets[bucket] = Checked::new(Entry::new(id, place));
                 self.length += usize::from(old.is_none());
                 self.reserve(self.length);
             }
@@ -90,7 +98,7 @@ impl PlaceTable {
     #[cold]
     fn rehash(&mut self, count: usize) {
         let old = std::mem::replace(&mut self.buckets, vec![Checked::default(); buckets_for(count)]);
-        for checked in old.into_iter().filter(|checked| checked.get().is_used != 0) {
+        for checked in old.into_iter().filter(|checked| checked.get().place().is_some()) {
             let (bucket, _) = self.probe(checked.get().id);
             self.buckets[bucket] = checked;
         }
@@ -99,21 +107,27 @@ impl PlaceTable {
     /// The bucket that has an id, or would get it.
     #[inline]
     fn probe(&self, id: VertexId) -> (usize, Option<Place>) {
-        let mut bucket = self.ideal(id);
+        let (ideal, mut bucket) = (self.ideal(id), self.ideal(id));
         loop {
-            let entry = self.buckets[bucket].get();
-            if entry.is_used == 0 || { entry.id } == id {
-                return (bucket, entry.place());
+            let entry = self.buckets[bucket].peek();
+            if entry.place().is_none() {
+                break;
+            } else if { entry.id } == id {
+                return (bucket, self.buckets[bucket].get().place());
             }
             bucket = self.after(bucket);
         }
+        // A hit rests on one entry, and a miss on all that it has passed.
+        let run = std::iter::successors(Some(ideal), |&passed| (passed != bucket).then(|| self.after(passed)));
+        run.for_each(|passed| _ = self.buckets[passed].get());
+        (bucket, None)
     }
 
     /// Later entries of the run move up, so that no tombstones pile up under churn.
     fn remove(&mut self, mut hole: usize) {
         let count = self.buckets.len();
         let mut next = self.after(hole);
-        while let entry @ Entry { is_used: 1.., .. } = self.buckets[next].get() {
+        while let entry @ Entry { place: 1.., .. } = self.buckets[next].get() {
             if (next + count - self.ideal(entry.id)) % count >= (next + count - hole) % count {
                 self.buckets[hole] = self.buckets[next];
                 hole = next;
@@ -158,5 +172,16 @@ mod tests {
         }
         assert_eq!(BTreeMap::from_iter(table.iter().map(|entry| (entry.id, entry.place))), plain);
         assert!(table.buckets.len() < 1_500);
+    }
+
+    #[test]
+    fn an_entry_of_which_a_bit_has_changed_is_neither_found_nor_missed() {
+        for bit in 0..8 * size_of::<Checked<Entry>>() {
+            let mut table = PlaceTable::new(3);
+            (0..12).for_each(|id| _ = table.set(id, Some(Place::new(0, false))));
+            let bucket = table.probe(7).0;
+            bytemuck::bytes_of_mut(&mut table.buckets[bucket])[bit / 8] ^= 1 << (bit % 8);
+            assert!(std::panic::catch_unwind(|| table.get(7)).is_err(), "{bit}");
+        }
     }
 }

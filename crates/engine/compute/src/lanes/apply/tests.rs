@@ -270,7 +270,7 @@ async fn run(mut peers: Peers, mut history: History) -> Result<(), EpochError> {
 
 fn agree(seed: u64, workers: usize, people: u64) {
     let mut dice = Dice(mix(seed));
-    let window = dice.pick(&[None, Some(7), Some(60), Some(60), Some(9_000), Some(7 * 86_400)]);
+    let window = dice.pick(&[None, Some(7), Some(60), Some(60), Some(9_000), Some(7 * 86_400), Some(9_000_000)]);
     let limits = Limits { full_run_updates_min: dice.pick(&[3, 1 << 20, 1 << 20]), ..Limits::default() };
     let outcome = in_memory(workers, Settings { window, limits, ..Settings::default() }, async |peers| {
         let lanes = Lanes::shuffled(1 + mix_all([seed, peers.rank() as u64]) as usize % 5, seed);

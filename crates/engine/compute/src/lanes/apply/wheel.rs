@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable};
 use tidewater_lanes::{Checked, Slot};
 use tidewater_model::hash::Map;
 use tidewater_model::{Time, VertexId, Window};
@@ -10,12 +11,19 @@ use tidewater_model::{Time, VertexId, Window};
 /// largest lane, and the smallest does not notice their memory.
 const LISTS_MAX: Time = 1 << 12;
 
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Entry {
+    slot: Slot,
+    /// Its second's place among those of its list. In a step of over twelve days, neighbouring seconds share one.
+    offset: u8,
+}
+
 /// A timing wheel of the owned slots, by the second of each step at which they have their tick.
 pub(super) struct Wheel {
     window: Window,
     seconds_per_list: Time,
-    /// Each entry is a second and a slot.
-    lists: Vec<Vec<Checked<[u32; 2]>>>,
+    lists: Vec<Vec<Checked<Entry>>>,
 }
 
 impl Wheel {
@@ -27,7 +35,7 @@ impl Wheel {
     pub(super) fn insert(&mut self, slot: Slot, id: VertexId) {
         let (list, entry) = self.entry(slot, id);
         if list.len() == list.capacity() {
-            list.reserve_exact(list.len() / 4 + 2);
+            list.reserve_exact(list.len() / 8 + 4);
         }
         list.push(entry);
     }
@@ -37,28 +45,45 @@ impl Wheel {
         let at = list.iter().position(|other| bytemuck::bytes_of(other) == bytemuck::bytes_of(&entry));
         tidewater_lanes::ensure_parity(at.is_some());
         at.map(|at| list.swap_remove(at));
-        if list.capacity() > 2 * list.len() + 4 {
+        if list.capacity() > 2 * list.len() + 8 {
             list.shrink_to_fit();
         }
     }
 
     /// Each slot that has a tick as stream time goes from the start of `times` to its end, once however many it has.
+    /// Where seconds share an offset, the others with that offset come too.
     pub(super) fn ticking(&self, times: Range<Time>) -> Vec<Slot> {
-        let step = u64::from(self.window.step());
-        let first = (u64::from(times.start) + 1) % step;
-        let end = first + step.min(times.len() as u64);
+        let step = self.window.step();
+        let ranges = if times.is_empty() {
+            [None, None]
+        } else {
+            let [first, last] = [times.start + 1, times.end].map(|time| self.locate(time % step));
+            let [lowest, highest] = [0, step - 1].map(|second| self.locate(second));
+            match (times.len() < step as usize, (times.start + 1) % step <= times.end % step) {
+                (true, true) => [Some(first..=last), None],
+                (true, false) if last < first => [Some(first..=highest), Some(lowest..=last)],
+                _ => [Some(lowest..=highest), None],
+            }
+        };
         let mut slots = Vec::new();
-        for seconds in [first..end.min(step), 0..end.saturating_sub(step)].into_iter().filter(|it| !it.is_empty()) {
-            let [from, to] = [seconds.start, seconds.end - 1].map(|it| (it as Time / self.seconds_per_list) as usize);
-            let entries = self.lists[from..=to].iter().flatten().map(|entry| entry.get());
-            slots.extend(entries.filter(|&[second, _]| seconds.contains(&second.into())).map(|[_, slot]| slot));
+        for range in ranges.into_iter().flatten() {
+            for list in range.start().0..=range.end().0 {
+                let entries = self.lists[list].iter().map(|entry| entry.get());
+                slots.extend(entries.filter(|entry| range.contains(&(list, entry.offset))).map(|entry| entry.slot));
+            }
         }
         slots
     }
 
-    fn entry(&mut self, slot: Slot, id: VertexId) -> (&mut Vec<Checked<[u32; 2]>>, Checked<[u32; 2]>) {
-        let second = self.window.phase(id);
-        (&mut self.lists[(second / self.seconds_per_list) as usize], Checked::new([second, slot]))
+    fn entry(&mut self, slot: Slot, id: VertexId) -> (&mut Vec<Checked<Entry>>, Checked<Entry>) {
+        let (list, offset) = self.locate(self.window.phase(id));
+        (&mut self.lists[list], Checked::new(Entry { slot, offset }))
+    }
+
+    /// The list and the offset of a second of the step.
+    fn locate(&self, second: Time) -> (usize, u8) {
+        let seconds_per_offset = self.seconds_per_list.div_ceil(1 << u8::BITS);
+        ((second / self.seconds_per_list) as usize, (second % self.seconds_per_list / seconds_per_offset) as u8)
     }
 }
 
@@ -108,9 +133,12 @@ mod tests {
             (0..1_100).for_each(|slot| wheel.insert(slot, slot.into()));
             (1_000..1_100).for_each(|slot| wheel.remove(slot, slot.into()));
             let tick_after = |slot: Slot, time: Time| window.next_tick(slot.into(), time.into());
+            let has_tick = |&slot: &Slot| tick_after(slot, start) < tick_after(slot, end);
             let mut ticking = wheel.ticking(start..end);
             ticking.sort_unstable();
-            assert_eq!(ticking, Vec::from_iter((0..1_000).filter(|&it| tick_after(it, start) < tick_after(it, end))));
+            let (ticking, needless): (Vec<_>, Vec<_>) = ticking.into_iter().partition(has_tick);
+            assert_eq!(ticking, Vec::from_iter((0..1_000).filter(has_tick)));
+            assert!(needless.len() <= usize::from(length == Time::MAX));
         }
     }
 }
