@@ -78,6 +78,11 @@ endpoints=$({ echo "$host" && having filer && { [ -n "$zone" ] || having store; 
     awk '!seen[$0]++ && ++count <= 12 { print "http://" $0 ":8333" }' | paste -sd,)
 export TIDEWATER_STORE="s3://tidewater/$name?endpoints=$endpoints"
 mkdir -p "$dir" "$bulk" "$logs"
+# A gateway goes by it too, and reads it only from a file.
+if [ -n "${TIDEWATER_TRIM_AFTER:-}" ] && [ -z "${TIDEWATER_CONFIG:-}" ]; then
+    export TIDEWATER_CONFIG=$dir/settings.toml
+    [ -e "$TIDEWATER_CONFIG" ] || printf '[engine]\ntrim_after = "%s"\n' "$TIDEWATER_TRIM_AFTER" >"$TIDEWATER_CONFIG"
+fi
 
 # Keeps a program running in the background, unless it is running already. Status 78 asks for an operator.
 keep() {
