@@ -110,10 +110,10 @@ and one disk for all five and for others' builds. Each cell has three runs, in m
 
 Ten earlier runs at 200,000 on disk had a p99 of 4.3 to 8.8, but for one of 15. One at 2M on disk had 240.
 
-| Longest acknowledgement, at 200,000 on disk, one run each | Killed | Frozen for 2 s |
+| Longest acknowledgement, at 200,000 on disk | Killed | Frozen for 2 s |
 |---|--:|--:|
-| The leader | 188 | 178 |
-| A follower | 20 | 15 |
+| The leader | 184, 185, 191 | 175, 183, 194 |
+| A follower | 12, 13, 19 | 11, 11, 22 |
 
 A wiped follower copied 210 to 260 MB and was sure again in 0.5 to 1.1 s, under 2M updates a second. With 12, 48 and 120 busy loops on
 the voters' three cores there was no election in 15 s each, though p99 reached 152 ms.
