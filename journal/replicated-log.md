@@ -82,6 +82,7 @@ seats. Afterwards the log must take a record, and every disk must hold every ack
 | Seeds 0 to 99,999 | Acknowledged records | Terms | Bad disks | Lost a record | Failed otherwise |
 |---|--:|--:|--:|--:|--:|
 | First run | 5.1M | 574,000 | 927,000 | 0 | 2 |
+| After the fix below | 5.1M | 574,000 | 927,000 | 0 | 0 |
 
 The longest wait for progress after the faults was 7.4 s. A history takes 20 ms of one core, and CI runs 200.
 
