@@ -137,6 +137,11 @@ impl Graph {
         self.owned.ones()
     }
 
+    /// The same in an order in which neighbours lie close together.
+    pub fn owned_by_closeness(&self) -> Vec<Slot> {
+        owned_by_closeness(self)
+    }
+
     /// Whether an owned vertex is known fraud.
     #[inline]
     pub fn is_flagged(&self, slot: Slot) -> bool {

@@ -204,7 +204,7 @@ impl<T: Pod> Arena<T> {
             self.segments.len() - 1
         });
         assert!(self.open <= Self::split(Address::MAX).0, "a lane holds too much; give the worker more threads");
-        self.segments[self.open] = Region::zeroed(words);
+        self.segments[self.open] = Region::zeroed_part(words, self.live_bytes() / 2);
         self.open_words = 0;
         self.total_words += words;
     }

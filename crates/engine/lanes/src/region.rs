@@ -13,6 +13,9 @@ use std::ptr::NonNull;
 use bytemuck::Pod;
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Only so large a region asks for huge pages, since its last one is resident however little of it is used. A worker may
+/// have hundreds of smaller ones. It has the full pages of those made huge in the background.
+pub(crate) const HUGE_BYTES_MIN: usize = 16 << 20;
 const LINE_BYTES: usize = 64;
 
 /// Like a `Box<[T]>`. `start` points to `length` items that nothing else refers to, and dangles if there are none.
@@ -28,11 +31,18 @@ unsafe impl<T: Pod + Sync> Sync for Region<T> {}
 
 impl<T: Pod> Region<T> {
     pub(crate) fn zeroed(length: usize) -> Self {
+        Self::zeroed_part(length, length * size_of::<T>())
+    }
+
+    /// The same for a part of something that has so many bytes in all.
+    pub(crate) fn zeroed_part(length: usize, whole_bytes: usize) -> Self {
+        #[cfg(not(target_os = "linux"))]
+        let _ = (whole_bytes, HUGE_BYTES_MIN);
         let layout = Self::layout(length);
         let start = match layout.size() {
             0 => return Self { start: NonNull::dangling(), length },
             #[cfg(target_os = "linux")]
-            HUGE_PAGE_BYTES.. => mapping::map(layout.size()),
+            HUGE_PAGE_BYTES.. => mapping::advise(mapping::map(layout.size()), layout.size(), whole_bytes),
             // SAFETY: the size is not zero.
             _ => unsafe { alloc::alloc_zeroed(layout) },
         };
@@ -48,6 +58,8 @@ impl<T: Pod> Region<T> {
             let [from, to] = [&*self, &grown].map(|it| (it.start.as_ptr().cast(), size_of_val(&**it)));
             // SAFETY: both are so large that they are mappings. The old one is forgotten, since it is gone.
             unsafe { mapping::move_onto(from, to) };
+            // It has the old one's advice now.
+            mapping::advise(to.0, to.1, to.1);
             return std::mem::forget(std::mem::replace(self, grown));
         }
         grown[..self.length].copy_from_slice(self);
@@ -102,7 +114,7 @@ impl<T: Pod> DerefMut for Region<T> {
 mod mapping {
     use std::ptr::null_mut;
 
-    use super::HUGE_PAGE_BYTES;
+    use super::{HUGE_BYTES_MIN, HUGE_PAGE_BYTES};
 
     fn whole(bytes: usize) -> usize {
         bytes.next_multiple_of(HUGE_PAGE_BYTES)
@@ -112,7 +124,7 @@ mod mapping {
     pub(super) fn map(bytes: usize) -> *mut u8 {
         let (bytes, access) = (whole(bytes), libc::PROT_READ | libc::PROT_WRITE);
         let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-        // SAFETY: the system chooses where the new mapping lies, and only parts of that one are unmapped or advised.
+        // SAFETY: the system chooses where the new mapping lies, and only parts of that one are unmapped.
         unsafe {
             let spacious = libc::mmap(null_mut(), bytes + HUGE_PAGE_BYTES, access, kind, -1, 0);
             if spacious == libc::MAP_FAILED {
@@ -124,10 +136,17 @@ mod mapping {
                 libc::munmap(spacious, before);
             }
             libc::munmap(start.byte_add(bytes), HUGE_PAGE_BYTES - before);
-            // If it is refused, the pages are small ones.
-            libc::madvise(start, bytes, libc::MADV_HUGEPAGE);
             start.cast()
         }
+    }
+
+    /// Asks for huge pages if the whole is large. If that is refused, the pages are small ones. Returns the start.
+    pub(super) fn advise(start: *mut u8, bytes: usize, whole_bytes: usize) -> *mut u8 {
+        if whole_bytes >= HUGE_BYTES_MIN && !start.is_null() {
+            // SAFETY: this advice changes no contents, whatever the range.
+            unsafe { libc::madvise(start.cast(), whole(bytes), libc::MADV_HUGEPAGE) };
+        }
+        start
     }
 
     /// # Safety

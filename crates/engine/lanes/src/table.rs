@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use bytemuck::Pod;
 
-use crate::region::{HUGE_PAGE_BYTES, Region};
+use crate::region::{HUGE_BYTES_MIN, HUGE_PAGE_BYTES, Region};
 
 /// Like a `Vec`, but once it is large it lies on huge pages, and grows without being copied.
 ///
@@ -40,7 +40,8 @@ impl<T: Pod> Table<T> {
 
     /// The memory that it may have touched.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.region).min(size_of_val(&**self).next_multiple_of(HUGE_PAGE_BYTES))
+        let page_bytes = if size_of_val(&*self.region) >= HUGE_BYTES_MIN { HUGE_PAGE_BYTES } else { 4 << 10 };
+        size_of_val(&*self.region).min(size_of_val(&**self).next_multiple_of(page_bytes))
     }
 
     #[cold]

@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
+use tidewater_compute::cores::{Core, CoreMaker, Loaded, PagedCore};
 use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use tidewater_compute::shard::Shard;
+use tidewater_lanes::Store;
 use tidewater_model::{Position, Rank};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -20,14 +22,21 @@ use crate::leader::Sequencer;
 
 /// What a worker has left of an epoch that has ended.
 pub(crate) struct KeptGraph {
-    /// As it was when its work was dropped.
-    pub shard: Shard,
+    pub graph: Kept,
     /// The superstep that the shard is at, if that was staged and not yet settled.
     pub staged: Option<Point>,
     /// The one to which it can be undone.
     pub settled: Point,
     /// Only on the leader. It is at the settled superstep, or before it.
     pub sequencer: Option<Sequencer>,
+}
+
+/// A core's graph.
+pub(crate) enum Kept {
+    /// As it was when its work was dropped.
+    Paged(Box<Shard>),
+    /// Lanes keep no undo records, so this is one that was between supersteps. It should have this seal.
+    Lanes(Store, u64),
 }
 
 /// A superstep from which a new epoch could go on.
@@ -41,7 +50,7 @@ pub(crate) struct Point {
 
 /// A kept graph that every worker has fitted to the new epoch.
 pub(crate) struct Resumed {
-    pub shard: Shard,
+    pub core: Box<dyn Core>,
     pub point: Point,
     /// Only on the new leader, which has yet to take it up to that point.
     pub sequencer: Option<Sequencer>,
@@ -71,7 +80,11 @@ impl KeptGraph {
 
     /// Every worker calls this as an epoch begins. All get `None` unless they are the same workers, and each
     /// can go on from the same superstep.
-    pub(crate) async fn resume(kept: Option<Box<Self>>, peers: &mut Peers) -> Result<Option<Resumed>, EpochError> {
+    pub(crate) async fn resume(
+        kept: Option<Box<Self>>,
+        cores: &CoreMaker,
+        peers: &mut Peers,
+    ) -> Result<Option<Resumed>, EpochError> {
         let mut outbox = Outbox::default();
         kept.iter().for_each(|kept| outbox.broadcast(Channel::Plan, &kept.settled.proof));
         let inbox = peers.exchange(outbox).await?;
@@ -84,18 +97,22 @@ impl KeptGraph {
         let mut to_leader = SendBuffers::default();
         kept.sequencer.take().inspect(|sequencer| to_leader.write(peers.epoch().leader(), sequencer));
         let mut outbox = Outbox::of(Channel::Plan, to_leader);
-        let fitted = kept.go_to(stable, peers);
+        let fitted = kept.go_to(stable, cores, peers);
         outbox.add(Unfit(fitted.is_none().into()));
         let inbox = peers.exchange(outbox).await?;
         let sequencer = inbox.items(Channel::Plan).next().transpose()?.map(|(_, sequencer)| sequencer);
-        Ok(fitted.filter(|_| inbox.sum::<Unfit>().0 == 0).map(|(shard, point)| Resumed { shard, point, sequencer }))
+        Ok(fitted.filter(|_| inbox.sum::<Unfit>().0 == 0).map(|(core, point)| Resumed { core, point, sequencer }))
     }
 
-    fn go_to(self, stable: Proof, peers: &Peers) -> Option<(Shard, Point)> {
-        let Self { mut shard, staged, settled, .. } = self;
+    fn go_to(self, stable: Proof, cores: &CoreMaker, peers: &Peers) -> Option<(Box<dyn Core>, Point)> {
+        let Self { mut graph, staged, settled, .. } = self;
+        let mut undo = || match &mut graph {
+            Kept::Paged(shard) => shard.undo().is_ok(),
+            Kept::Lanes(..) => true,
+        };
         let point = match staged.filter(|staged| staged.proof == stable) {
             Some(staged) => staged,
-            None => (settled.proof == stable && shard.undo().is_ok()).then_some(settled)?,
+            None => (settled.proof == stable && undo()).then_some(settled)?,
         };
         let mut new_ranks: Vec<Rank> = vec![0; point.epoch.rank_count()];
         for old in point.epoch.ranks() {
@@ -104,6 +121,13 @@ impl KeptGraph {
         if point.epoch.members.len() != peers.worker_count() {
             return None;
         }
-        Some((shard.into_epoch(peers, &new_ranks)?, point))
+        let core: Box<dyn Core> = match graph {
+            Kept::Paged(shard) => Box::new(PagedCore::new(cores, peers, shard.into_epoch(peers, &new_ranks)?)),
+            Kept::Lanes(mut store, seal) => {
+                store.reassign(peers.rank(), |mirror| new_ranks.get(mirror.place.owner()).copied().unwrap_or(0));
+                cores.open(peers, Loaded::Lanes(store)).ok().filter(|core| core.counts().seal() == seal)?
+            }
+        };
+        Some((core, point))
     }
 }

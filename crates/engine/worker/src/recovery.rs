@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
-use tidewater_compute::cores::{Core, CoreMaker, PagedCore, Shape};
+use tidewater_compute::cores::{Core, CoreMaker, Shape};
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
 use tidewater_host::Host;
 use tidewater_protocol::control::ControlState;
@@ -80,9 +80,8 @@ pub(crate) async fn recover(
         let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));
         (core, leader)
     };
-    if let Some(Resumed { shard, point, sequencer }) = KeptGraph::resume(kept_graph, peers).await? {
-        let (mut core, mut leader) =
-            start(peers, Box::new(PagedCore::new(cores, peers, shard)), sequencer.unwrap_or_default());
+    if let Some(Resumed { core, point, sequencer }) = KeptGraph::resume(kept_graph, cores, peers).await? {
+        let (mut core, mut leader) = start(peers, core, sequencer.unwrap_or_default());
         core.build_directory(peers).await?;
         if let Some(leader) = &mut leader {
             leader.pass_over(point.cutoff, point.log_checksum).await?;

@@ -78,6 +78,8 @@ pub(crate) struct Driver<'a> {
     staged: Option<Staged>,
     /// The last that all have staged, if what has been done since can be undone.
     settled: Option<Staged>,
+    /// Whether the graph is as that superstep and its migration have left it.
+    is_between_supersteps: bool,
     saved_sequencer: SavedSequencer,
     reporter: Reporter,
     settings_crc: CrcHasher,
@@ -108,6 +110,7 @@ impl<'a> Driver<'a> {
             checkpointer: Checkpointer::new(peers),
             staged: None,
             settled: None,
+            is_between_supersteps: false,
             saved_sequencer: SavedSequencer::default(),
             settings_crc: settings_crc(peers, &mut *core),
             worker,
@@ -157,6 +160,7 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let idling = self.core.idle().map_ok(|never| match never {});
         let first = race(idling, self.waves.next(self.peers, &mut self.leader)).await?;
+        self.is_between_supersteps = false;
         let mut timer = SuperstepTimer::start(self.peers);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
@@ -220,6 +224,7 @@ impl<'a> Driver<'a> {
         self.worker.status.note_pace(Pace::end);
         self.worker.status.note_importing(false);
         self.worker.status.note_superstep(&summary, self.core.counts().owned_slots);
+        self.is_between_supersteps = plan.amendment.is_none();
         Ok(plan.amendment)
     }
 

@@ -195,6 +195,11 @@ pub trait Core: Send {
     /// How much it holds.
     fn holding(&self) -> Holding;
 
+    /// The bytes of those of its parts that keep a count, by name.
+    fn memory(&self) -> Vec<(&'static str, usize)> {
+        Vec::new()
+    }
+
     /// Adds its checksums, its moves and its met conditions to the exchange that follows a commit.
     fn report(&mut self, peers: &Peers, outbox: &mut Outbox) -> Result<(), EpochError>;
 
@@ -230,6 +235,11 @@ pub trait Core: Send {
 
     /// Takes in what [`Core::hand_over`] sent.
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// Takes the graph out of a core of lanes that is between supersteps, for the next epoch.
+    fn take_store(&mut self, _peers: &Peers) -> Option<tidewater_lanes::Store> {
+        None
+    }
 
     /// The one kind that keeps pieces and undo records, and so can be repaired.
     fn as_paged(&mut self) -> Option<&mut PagedCore> {

@@ -90,7 +90,7 @@ impl Base {
         match self.stage.as_ref()? {
             Stage::Pinned(..) => None,
             Stage::Paged(encoder) => Some(encoder.seal()),
-            Stage::Lanes(encoder) => Some(encoder.seal()),
+            Stage::Lanes(encoder) => encoder.seal(),
         }
     }
 }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use tidewater_lanes::{Counts, Journal, Store};
+use tidewater_lanes::{Bytes, Counts, Journal, Store};
 use tidewater_model::{Inserts, Rank, Time};
 use tidewater_placement::MigrationStep;
 use tidewater_placement::partitioner::Hints;
@@ -143,7 +143,8 @@ impl Core for LanesCore {
         self.shard.created_count()
     }
 
-    async fn order_import(&mut self, _: &mut Peers) -> Result<(), EpochError> {
+    async fn order_import(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
+        peers.lanes().each(self.shard.store_mut().lanes_mut(), |_, lane| lane.tidy_all());
         Ok(())
     }
 
@@ -185,6 +186,18 @@ impl Core for LanesCore {
             program_slot_bytes: self.programs.slot_bytes(),
             piece_bytes: 0,
         }
+    }
+
+    fn memory(&self) -> Vec<(&'static str, usize)> {
+        let Bytes { heads, index, lists, activities, spare, copies } = self.shard.store().bytes();
+        vec![
+            ("heads", heads),
+            ("index", index),
+            ("lists", lists),
+            ("activities", activities),
+            ("spare", spare),
+            ("copies", copies),
+        ]
     }
 
     fn report(&mut self, peers: &Peers, outbox: &mut Outbox) -> Result<(), EpochError> {
@@ -246,6 +259,10 @@ impl Core for LanesCore {
         self.migrator.begin_term(peers.epoch(), || self.maker.policy_for::<Store>(peers, |policy| policy));
         self.shard.hand_over(peers, outbox);
         self.programs.hand_over(peers, outbox);
+    }
+
+    fn take_store(&mut self, peers: &Peers) -> Option<Store> {
+        Some(std::mem::replace(&mut self.shard, Shard::empty(peers)).into_store())
     }
 
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {

@@ -7,6 +7,8 @@
 mod graph;
 mod questions;
 mod scanner;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -247,25 +249,4 @@ fn page<T>(mut items: impl Iterator<Item = (Cursor, T)>, items_max: usize) -> Pa
 /// It ends the process, as a broken seal of a result does.
 fn ensure_whole(is_whole: bool) {
     assert!(is_whole, "the graph has changed in memory since it was written; this machine may be faulty");
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pin_is_evicted_only_if_memory_is_short_and_it_may_be_to_blame() {
-        let at = |seconds, cutoff, mebibytes: u64| Footprint {
-            at: Duration::from_secs(seconds),
-            cutoff,
-            resident_bytes: mebibytes << 20,
-        };
-        let is_evicted =
-            |made: Footprint, now: Footprint| made.must_be_evicted(now, 1000 << 20, now.resident_bytes >= 800 << 20);
-        assert!(!is_evicted(at(0, 1, 300), at(999, 2, 740)), "there is room");
-        assert!(is_evicted(at(0, 1, 300), at(1, 2, 760)), "it goes before inserts are refused");
-        assert!(!is_evicted(at(0, 1, 300), at(999, 1, 900)), "it shares all its pages");
-        assert!(!is_evicted(at(0, 1, 900), at(5, 2, 905)), "a full cluster can be read");
-        assert!(is_evicted(at(0, 1, 900), at(31, 2, 900)), "but not kept full");
-    }
 }

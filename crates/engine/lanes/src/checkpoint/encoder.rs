@@ -1,5 +1,7 @@
 //! Writing a base from a snapshot, an excerpt at a time.
 
+use std::collections::BTreeSet;
+
 use tidewater_graph::base::{BaseWriter, append_activity};
 use tidewater_model::{Mark, VertexId};
 
@@ -26,6 +28,10 @@ pub struct BaseEncoder {
     part_bytes: usize,
     /// Of all that has been written.
     written: Counts,
+    /// The owned vertices that have neither edges nor a mark, and whose activities have not been seen yet.
+    bare: BTreeSet<Slot>,
+    /// False once it has met what no reader would accept.
+    is_sound: bool,
 }
 
 /// A vertex, and its number in the base, which has no free slots.
@@ -58,6 +64,8 @@ impl BaseEncoder {
             activities: Vec::new(),
             part_bytes,
             written: Counts::default(),
+            bare: BTreeSet::new(),
+            is_sound: true,
         }
     }
 
@@ -71,9 +79,10 @@ impl BaseEncoder {
         self.request.clone()
     }
 
-    /// Then, the [seal](Counts::seal) of what is in them.
-    pub fn seal(&self) -> u64 {
-        self.written.seal()
+    /// Then, the [seal](Counts::seal) of what is in them. `None` if they could not be loaded, as when the store was not
+    /// committed.
+    pub fn seal(&self) -> Option<u64> {
+        (self.is_sound && self.bare.is_empty()).then(|| self.written.seal())
     }
 
     /// Takes the answer to that request. Returns the parts that have become full.
@@ -107,6 +116,7 @@ impl BaseEncoder {
             self.vertices[vertex.position as usize] =
                 Numbered { id: head.id(), number, is_owned: head.is_owned().into() };
             self.count += 1;
+            self.is_sound &= head.is_owned() == (head.place().owner() == self.snapshot.rank());
             self.writer.write_vertex(head.vertex_ref());
             self.marked.extend(head.mark().map(|mark| (number, mark)));
             self.written.count_mark(Sign::ADD, head.id(), head.mark());
@@ -125,6 +135,10 @@ impl BaseEncoder {
                 others.iter().take(64).for_each(|&other| fetch(vertices.as_ptr().wrapping_add(other as usize)));
             }
             let (id, frozen) = (vertex.head.id(), excerpt.ties(vertex));
+            if vertex.head.is_owned() && frozen.ties.is_empty() && vertex.head.mark().is_none() {
+                self.bare.insert(vertex.position);
+            }
+            self.is_sound &= frozen.ties.len() == vertex.degrees.all as usize;
             list.clear();
             for (at, &other) in frozen.ties.others().iter().enumerate() {
                 let (other, edges) = (vertices[other as usize], frozen.edge_pair(at));
@@ -144,6 +158,7 @@ impl BaseEncoder {
             let stored = StoredActivity::of(excerpt.stored(vertex));
             if !stored.bytes.is_empty() {
                 self.written.count_activity(Sign::ADD, vertex.head.id(), stored);
+                self.bare.remove(&vertex.position);
                 append_activity(&mut self.activities, vertex.head.id(), stored.bytes);
             }
             if self.activities.len() > self.part_bytes {

@@ -10,7 +10,7 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{CallRecord, Edge, GivenFields, Mark, VertexId, Window};
 
 use super::*;
-use crate::{EdgePair, Journal, Lane, Place, Store, VertexRef};
+use crate::{EdgePair, Journal, Lane, Place, Slot, Store, VertexRef};
 
 type Contents = BTreeMap<VertexId, (Option<Mark>, Vec<u8>, BTreeMap<VertexId, (Place, EdgePair)>)>;
 /// Two ends, a weight and a time.
@@ -127,7 +127,7 @@ proptest! {
             parts.extend(encoder.add(&asked.now_or_never().unwrap().finish()));
             store.release_copies();
         }
-        prop_assert_eq!(encoder.seal(), partition.counts().seal());
+        prop_assert_eq!(encoder.seal(), Some(partition.counts().seal()));
         prop_assert_eq!(of_graph(&Graph::from_parts(&parts).unwrap().checked(RANK).unwrap()), of_graph(&partition));
         prop_assert_eq!(of_store(&load(&parts, &[], other_lanes, window).unwrap()), of_graph(&partition));
     }
@@ -148,4 +148,29 @@ proptest! {
             drop(load(&base, &delta, 3, None));
         }
     }
+}
+
+#[test]
+fn a_base_that_could_not_be_loaded_has_no_seal() {
+    let spoilers: [fn(&mut Lane, Slot); 4] = [
+        |_, _| {},
+        |lane, slot| lane.set_mark(slot, None),
+        |lane, slot| _ = lane.push_tie(slot, slot, 0),
+        |lane, slot| lane.set_place(slot, Place::new(5, false)),
+    ];
+    let has_seal = spoilers.map(|spoil| {
+        let mut store = Store::new(0, 1, None);
+        let lane = &mut store.lanes_mut()[0];
+        let (slot, _) = lane.find_or_insert(7, Place::default());
+        lane.make_owned(slot);
+        lane.set_mark(slot, Some(Mark::Flagged));
+        spoil(lane, slot);
+        let mut encoder = BaseEncoder::new(&mut store, 1 << 20);
+        while let Some(asked) = encoder.request().map(|request| encoder.snapshot().ask(request)) {
+            store.serve(usize::MAX);
+            encoder.add(&asked.now_or_never().unwrap().finish());
+        }
+        encoder.seal().is_some()
+    });
+    assert_eq!(has_seal, [true, false, false, false]);
 }

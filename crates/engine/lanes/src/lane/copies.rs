@@ -12,15 +12,14 @@ use super::lists::crc_of_words;
 use crate::snapshot::{FrozenTies, Needs};
 use crate::{Checked, Degrees, Head, Slot, Table, ensure_parity};
 
-/// Keys have parity, so one that has changed in memory is noticed by the search that should have found it.
-type BySlot<T> = Map<Checked<Slot>, T>;
-
 #[derive(Default)]
 pub(super) struct Copies {
     /// Oldest first.
     generations: Vec<Generation>,
     /// Of all open snapshots together.
     needs: Needs,
+    /// A buffer for the next copy.
+    record: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -28,61 +27,87 @@ struct Generation {
     number: u64,
     /// Later slots were not in use.
     local_count: usize,
-    heads: BySlot<[u64; 4]>,
-    /// The slots of the vertices that have been freed.
+    heads: Records,
+    /// The slots of the vertices that have been freed. A key that has changed in memory is noticed by the search that
+    /// should have found it.
     freed: Map<Checked<VertexId>, Checked<Slot>>,
     ties: Records,
     /// Each is its length in bytes, and those.
     stored: Records,
 }
 
-/// Records of words, which lie end to end so that millions are freed at once. Each follows its length and its CRC.
+/// Records of words by slots' numbers. They lie end to end, so that millions are freed at once, each after its length and
+/// its CRC.
 #[derive(Default)]
 struct Records {
-    starts: BySlot<usize>,
+    /// A bit for each, which stays in the cache where the map does not. Each shows if the other has changed in memory.
+    present: Vec<u64>,
+    starts: Map<u32, u32>,
+    /// Records start at even words, which doubles how many a start can reach.
     words: Table<u32>,
 }
 
 impl Records {
-    fn get(&self, slot: Slot) -> Option<&[u32]> {
-        let start = *self.starts.get(&Checked::new(slot))?;
-        let record = &self.words[start + 2..][..self.words[start] as usize];
-        ensure_parity(crc_of_words(slot, record) == self.words[start + 1]);
-        Some(record)
+    #[inline(always)]
+    fn has(&self, local: usize) -> bool {
+        self.present.get(local / 64).is_some_and(|bits| bits >> (local % 64) & 1 == 1)
     }
 
-    #[inline]
-    fn has(&self, slot: Slot) -> bool {
-        self.starts.contains_key(&Checked::new(slot))
+    fn get(&self, local: usize) -> &[u32] {
+        let start = self.starts.get(&(local as u32));
+        ensure_parity(start.is_some());
+        let words = &self.words[start.map_or(0, |&start| 2 * start as usize)..];
+        let record = &words[2..][..words[0] as usize];
+        ensure_parity(crc_of_words(local as u32, record) == words[1]);
+        record
     }
 
-    fn add(&mut self, slot: Slot, record: &[u32]) {
-        let start = self.words.len();
+    fn add(&mut self, local: usize, record: &[u32]) {
+        let start = self.words.len().next_multiple_of(2);
         self.words.grow(start + 2 + record.len());
-        self.words[start..start + 2].copy_from_slice(&[record.len() as u32, crc_of_words(slot, record)]);
+        self.words[start..start + 2].copy_from_slice(&[record.len() as u32, crc_of_words(local as u32, record)]);
         self.words[start + 2..].copy_from_slice(record);
-        self.starts.insert(Checked::new(slot), start);
+        let start = u32::try_from(start / 2).expect("a lane's copies are no larger than the lane");
+        ensure_parity(self.starts.insert(local as u32, start).is_none());
+        if local / 64 >= self.present.len() {
+            self.present.resize(local / 64 + 1, 0);
+        }
+        self.present[local / 64] |= 1 << (local % 64);
     }
 
     fn inherit(&mut self, later: &Self) {
-        for slot in later.starts.keys().map(|slot| slot.get()) {
-            if !self.has(slot) {
-                self.add(slot, later.get(slot).unwrap_or_default());
+        for local in later.starts.keys().map(|&local| local as usize) {
+            if !self.has(local) {
+                self.add(local, later.get(local));
             }
         }
     }
 
+    fn check(&self) {
+        ensure_parity(self.present.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() == self.starts.len());
+    }
+
     fn bytes(&self) -> usize {
-        self.starts.allocation_size() + self.words.bytes()
+        size_of_val(&self.present[..]) + self.starts.allocation_size() + self.words.bytes()
     }
 }
 
 impl Copies {
     pub(super) fn bytes(&self) -> usize {
-        let of = |it: &Generation| {
-            it.heads.allocation_size() + it.freed.allocation_size() + it.ties.bytes() + it.stored.bytes()
-        };
+        let of = |it: &Generation| it.heads.bytes() + it.freed.allocation_size() + it.ties.bytes() + it.stored.bytes();
         self.generations.iter().map(of).sum()
+    }
+
+    /// Panics if it has changed in memory which slots have copies.
+    pub(super) fn check(&self) {
+        self.generations.iter().flat_map(|it| [&it.heads, &it.ties, &it.stored]).for_each(Records::check);
+    }
+
+    fn keep(&mut self, record: Vec<u32>) {
+        const KEPT_WORDS_MAX: usize = 1 << 12;
+        if record.capacity() <= KEPT_WORDS_MAX {
+            self.record = record;
+        }
     }
 
     /// The generation that a copy of this slot would go to.
@@ -103,7 +128,7 @@ impl Lane {
         let position = generations.partition_point(|it| it.number < number);
         let ended = generations.remove(position);
         if let Some(earlier) = generations[..position].last_mut() {
-            ended.heads.into_iter().for_each(|(slot, head)| _ = earlier.heads.entry(slot).or_insert(head));
+            earlier.heads.inherit(&ended.heads);
             ended.freed.into_iter().for_each(|(id, slot)| _ = earlier.freed.entry(id).or_insert(slot));
             earlier.ties.inherit(&ended.ties);
             earlier.stored.inherit(&ended.stored);
@@ -119,8 +144,8 @@ impl Lane {
 
     pub(super) fn before_head_changes(&mut self, slot: Slot) {
         let (local, head) = (self.local(slot), *self.head(slot));
-        if let Some(newest) = self.copies.newest(local) {
-            newest.heads.entry(Checked::new(slot)).or_insert(bytemuck::cast(head));
+        if let Some(newest) = self.copies.newest(local).filter(|newest| !newest.heads.has(local)) {
+            newest.heads.add(local, &bytemuck::cast::<_, [u32; 8]>(head));
         }
     }
 
@@ -156,21 +181,25 @@ impl Lane {
     #[inline(never)]
     fn copy_ties(&mut self, slot: Slot) {
         let local = self.local(slot);
-        if self.copies.newest(local).is_some_and(|newest| !newest.ties.has(slot)) {
-            let mut record = Vec::new();
+        if self.copies.newest(local).is_some_and(|newest| !newest.ties.has(local)) {
+            let mut record = std::mem::take(&mut self.copies.record);
+            record.clear();
             self.freeze_ties(slot, &mut record);
-            self.copies.newest(local).into_iter().for_each(|newest| newest.ties.add(slot, &record));
+            self.copies.newest(local).into_iter().for_each(|newest| newest.ties.add(local, &record));
+            self.copies.keep(record);
         }
     }
 
     #[inline(never)]
     fn copy_stored(&mut self, slot: Slot) {
         let local = self.local(slot);
-        if self.copies.newest(local).is_some_and(|newest| !newest.stored.has(slot)) {
-            let bytes = self.stored(slot);
-            let mut record = vec![bytes.len() as u32; 1 + bytes.len().div_ceil(size_of::<u32>())];
+        if self.copies.newest(local).is_some_and(|newest| !newest.stored.has(local)) {
+            let (mut record, bytes) = (std::mem::take(&mut self.copies.record), self.stored(slot));
+            record.resize(1 + bytes.len().div_ceil(size_of::<u32>()), 0);
+            record[0] = bytes.len() as u32;
             bytemuck::cast_slice_mut(&mut record[1..])[..bytes.len()].copy_from_slice(bytes);
-            self.copies.newest(local).into_iter().for_each(|newest| newest.stored.add(slot, &record));
+            self.copies.newest(local).into_iter().for_each(|newest| newest.stored.add(local, &record));
+            self.copies.keep(record);
         }
     }
 
@@ -202,8 +231,7 @@ impl<'a> PastLane<'a> {
     #[inline]
     pub(crate) fn head(self, slot: Slot) -> Option<Head> {
         let live = self.lane.heads[..self.generations[0].local_count].get(self.lane.local(slot))?;
-        let mut copied = self.generations.iter().map(|it| &it.heads).filter(|heads| !heads.is_empty());
-        let head = copied.find_map(|heads| heads.get(&Checked::new(slot))).map_or(*live, |&it| bytemuck::cast(it));
+        let head = self.copied(|it| &it.heads, slot).map_or(*live, |it| bytemuck::pod_read_unaligned(cast_slice(it)));
         head.check().is_used().then_some(head)
     }
 
@@ -236,6 +264,7 @@ impl<'a> PastLane<'a> {
 
     #[inline]
     fn copied(self, kind: impl Fn(&Generation) -> &Records, slot: Slot) -> Option<&'a [u32]> {
-        self.generations.iter().map(kind).filter(|it| !it.starts.is_empty()).find_map(|records| records.get(slot))
+        let local = self.lane.local(slot);
+        self.generations.iter().map(kind).find(|records| records.has(local)).map(|records| records.get(local))
     }
 }

@@ -7,8 +7,9 @@ use tidewater_model::Window;
 use super::Lane;
 use crate::ensure_parity;
 
-/// An evacuation looks at so many heads in one superstep, which takes a few tenths of a millisecond.
-const EVACUATED_HEADS: usize = 1 << 13;
+/// An evacuation is spread over so many supersteps, in each of which it takes a millisecond for some millions of slots.
+const EVACUATION_STEPS: usize = 128;
+const EVACUATED_HEADS_MIN: usize = 1 << 12;
 
 /// What the memory of a lane is spent on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,7 +65,7 @@ impl Lane {
     /// unless a quarter is unused. It moves blocks, but changes no slot and no position.
     pub fn tidy(&mut self) {
         self.index.shrink_if_sparse(&self.heads);
-        self.evacuate(EVACUATED_HEADS);
+        self.evacuate(EVACUATED_HEADS_MIN.max(self.heads.len() / EVACUATION_STEPS));
         // Each pass frees a share, and the bound is only a safeguard.
         for _ in 0..16 {
             if self.lists.is_very_wasteful() || self.activities.is_very_wasteful() {
@@ -84,6 +85,7 @@ impl Lane {
     pub fn scrub(&mut self, mut work: u64) -> bool {
         let length = self.window_length.get();
         ensure_parity(self.window == (length > 0).then(|| Window::new(length)));
+        self.copies.check();
         while self.scrubbed < self.heads.len() {
             if work == 0 {
                 return false;

@@ -1,6 +1,6 @@
 //! Sharing out the partitions of a checkpoint that no worker takes over whole.
 //!
-//! Compaction has put neighbours in neighbouring slots, so such a partition is cut into runs of slots, and its
+//! Such a partition is cut into runs of an order in which neighbours lie close together, so its
 //! communities stay together. Scattered by a hash, each vertex would bring a mirror for every one of its neighbours.
 
 use bytemuck::{Pod, Zeroable};
@@ -59,11 +59,13 @@ impl Handover {
         self.graphs.push(graph);
     }
 
-    /// Adds a partition that is left over. `reader_of` says who has read each old partition, and `new_owner` what
+    /// Adds a partition that is left over, with its owned slots in an `order` that keeps neighbours together. `reader_of`
+    /// says who has read each old partition, and `new_owner` what
     /// becomes of a mirror, unless another handover announces otherwise.
     pub(super) fn add_in_pieces(
         &mut self,
         mut graph: Graph,
+        order: Vec<Slot>,
         line: Line,
         reader_of: impl Fn(Rank) -> Option<Rank>,
         new_owner: impl Fn(VertexRef) -> Rank,
@@ -72,7 +74,7 @@ impl Handover {
         let mut before = 0;
         let mut places = Vec::new();
         let mut audience = Vec::new();
-        for slot in graph.owned() {
+        for slot in order {
             let place = Place::new(line.owner(before, total), false);
             before += graph.load(slot);
             places.push((slot, place));

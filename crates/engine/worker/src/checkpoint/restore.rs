@@ -53,13 +53,17 @@ impl Restored {
         let mut handover = Handover::default();
         for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
             let leftover = leftovers.binary_search(&position_of(old_rank));
+            // Compaction has put the slots of a paged graph in order, but lanes never number theirs anew.
+            let is_ordered = matches!(shape, Shape::Paged);
             let shape = if is_rehashed || leftover.is_ok() { &Shape::Paged } else { shape };
             let mut loaded = loader.graph(checkpoint, old_rank, shape, &mut end_stage).await?;
             match leftover {
                 _ if is_rehashed => handover.add_by_homes(loaded.into_graph(), &homes),
                 Ok(position) => {
                     let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
-                    handover.add_in_pieces(loaded.into_graph(), line, reader_of, new_owner);
+                    let loaded = loaded.into_graph();
+                    let order = if is_ordered { loaded.owned().collect() } else { loaded.owned_by_closeness() };
+                    handover.add_in_pieces(loaded, order, line, reader_of, new_owner);
                 }
                 Err(_) => {
                     loaded.reassign(peers.rank(), new_owner);

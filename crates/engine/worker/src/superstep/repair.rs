@@ -18,7 +18,7 @@ use tidewater_protocol::results::{Proof, Traffic};
 use super::Driver;
 use super::terms::BytesSent;
 use crate::checkpoint::Checkpointer;
-use crate::kept_graph::{KeptGraph, Point};
+use crate::kept_graph::{Kept, KeptGraph, Point};
 use crate::leader::Leader;
 use crate::timing::PhaseTimer;
 use crate::waves::Waves;
@@ -43,12 +43,22 @@ impl Staged {
 /// An epoch may end at any await, or by a program's panic, and the next may have a use for the graph.
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
+        let graph = match (&self.settled, self.core.as_paged()) {
+            (None, _) => None,
+            (_, Some(core)) => Some(Kept::Paged(Box::new(core.take_shard(self.peers)))),
+            // Nobody would serve the readers of pins while the graph is waiting.
+            _ if !self.is_between_supersteps || self.worker.pins.count() > 0 => None,
+            _ => {
+                let seal = self.core.counts().seal();
+                self.core.take_store(self.peers).map(|store| Kept::Lanes(store, seal))
+            }
+        };
         *self.worker.kept_graph.lock() = self
             .settled
             .as_ref()
-            .zip(self.core.as_paged())
-            .map(|(settled, core)| KeptGraph {
-                shard: core.take_shard(self.peers),
+            .zip(graph)
+            .map(|(settled, graph)| KeptGraph {
+                graph,
                 staged: self.staged.as_ref().map(Staged::point),
                 settled: settled.point(),
                 sequencer: self.saved_sequencer.take(),
@@ -63,7 +73,10 @@ impl Driver<'_> {
     pub(super) fn settle(&mut self) -> Result<(), EpochError> {
         let Some(staged) = self.staged.take() else { return Ok(()) };
         let summary = &staged.results.summary;
-        let Some(core) = self.core.as_paged() else { return Ok(()) };
+        let Some(core) = self.core.as_paged() else {
+            self.settled = Some(staged);
+            return Ok(());
+        };
         core.complete(self.peers, summary.stamp.superstep)?;
         if summary.protected_workers > 0 || summary.is_copying_pieces {
             core.settle(self.peers, self.worker.config.piece_inspector.is_some());

@@ -14,7 +14,7 @@ mod hubs;
 pub(super) mod phases;
 mod programs;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::ops::Range;
 

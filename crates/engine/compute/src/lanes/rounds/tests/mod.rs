@@ -1,7 +1,7 @@
 //! Random histories on 1 to 5 workers of 1 to 5 lanes, with moves. After every superstep, all that has been published
 //! must equal a plain run.
 
-pub(super) mod probe;
+pub(crate) mod probe;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -9,7 +9,7 @@ use tidewater_programs::{
 };
 
 /// Most values are zeros, which a step ignores. `HUBS` is 0 for scanned, 1 for tallied and 2 for ignored.
-pub(in crate::lanes::rounds) struct Probe<const HAS_FEW_VALUES: bool, const HUBS: u8> {
+pub(crate) struct Probe<const HAS_FEW_VALUES: bool, const HUBS: u8> {
     pub name: &'static str,
     pub rounds: usize,
     pub has_totals: bool,
@@ -18,7 +18,7 @@ pub(in crate::lanes::rounds) struct Probe<const HAS_FEW_VALUES: bool, const HUBS
 
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
 #[repr(C)]
-pub(in crate::lanes::rounds) struct Value {
+pub(crate) struct Value {
     shown: u8,
     is_hub: u8,
     /// No neighbour reads it.
@@ -27,7 +27,7 @@ pub(in crate::lanes::rounds) struct Value {
 
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
-pub(in crate::lanes::rounds) struct Outcome {
+pub(crate) struct Outcome {
     /// Over the neighbours, so that it can be amended.
     sum: u64,
     rest: u64,
