@@ -80,7 +80,10 @@ impl Inserts {
         if self.fields.is_empty() {
             self.edges.retain(|&edge| is_kept(edge));
         } else {
-            *self = self.iter().filter(|&(edge, _)| is_kept(edge)).collect();
+            let verdicts = Vec::from_iter(self.edges.iter().map(|&edge| is_kept(edge)));
+            if verdicts.contains(&false) {
+                *self = self.iter().zip(verdicts).filter_map(|(row, is_kept)| is_kept.then_some(row)).collect();
+            }
         }
     }
 }

@@ -11,37 +11,58 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::CHUNK_ROW_BYTES;
 
 use crate::leader::Wave;
+use crate::limits::chunks::{ROOM_PER_BYTE_AHEAD, WAVES_AHEAD};
 
-/// Reads this worker's chunk of each wave. All workers wait for the slowest fetch, so the next is begun a wave early.
+/// Reads this worker's chunk of each wave. All workers wait for the slowest, so the next is fetched a wave early.
+///
+/// A worker with several lanes applies a chunk sooner than one thread can fetch and unpack it. So it does both for a few
+/// waves ahead, in the background, if it has memory to spare.
 #[derive(Default)]
 pub(crate) struct ChunkReader {
-    ahead: Option<Fetch>,
+    ahead: Vec<Fetch>,
 }
 
 /// An object on its way from the store.
 struct Fetch {
     key: String,
-    object: oneshot::Receiver<Result<Bytes, StoreError>>,
+    rows: u64,
+    outcome: oneshot::Receiver<Fetched>,
     _task: Task,
+}
+
+enum Fetched {
+    Object(Result<Bytes, StoreError>),
+    Rows(Inserts),
 }
 
 impl ChunkReader {
     /// The rows of this worker's chunk that are to be applied. `None` if no worker has a chunk in this wave.
     pub(crate) async fn read(&mut self, peers: &Peers, wave: &Wave) -> Result<Option<Inserts>, EpochError> {
-        let key = |chunk: &BulkChunk| chunk.key(peers.epoch().cluster);
-        let ahead = self.ahead.take();
+        let (host, cluster, mut earlier) = (peers.host(), peers.epoch().cluster, std::mem::take(&mut self.ahead));
+        let mut fetch = |chunk: &BulkChunk, should_unpack| {
+            let key = chunk.key(cluster);
+            let begun = earlier
+                .iter()
+                .position(|fetch| fetch.rows == chunk.rows && fetch.key == key)
+                .map(|at| earlier.swap_remove(at));
+            begun.unwrap_or_else(|| Fetch::begin(host, cluster, chunk, should_unpack))
+        };
         let rows = match wave.chunks.get(peers.position()) {
             Some(admitted) => {
                 peers.memory().ensure_room(admitted.chunk.rows * CHUNK_ROW_BYTES)?;
-                let key = key(&admitted.chunk);
-                let fetch = ahead.filter(|fetch| fetch.key == key).unwrap_or_else(|| Fetch::begin(peers.host(), key));
                 admitted.sequence(
-                    fetch.finish(peers.host(), peers.epoch().cluster, admitted.position, &admitted.chunk).await?,
+                    fetch(&admitted.chunk, false).finish(host, cluster, admitted.position, &admitted.chunk).await?,
                 )
             }
             None => Inserts::default(),
         };
-        self.ahead = wave.next_chunks.get(peers.position()).map(|chunk| Fetch::begin(peers.host(), key(chunk)));
+        let next = Vec::from_iter(wave.next_chunks.iter().skip(peers.position()).step_by(peers.worker_count()));
+        let bytes =
+            next.iter().fold(0_u64, |sum, chunk| sum.saturating_add(chunk.rows.saturating_mul(CHUNK_ROW_BYTES)));
+        let has_room = || peers.memory().room_bytes().is_none_or(|room| bytes <= room / ROOM_PER_BYTE_AHEAD);
+        let should_unpack = !next.is_empty() && peers.lanes().count() > 1 && has_room();
+        let waves = if should_unpack { WAVES_AHEAD } else { 1 };
+        self.ahead = next.into_iter().take(waves).map(|chunk| fetch(chunk, should_unpack)).collect();
         Ok((!wave.chunks.is_empty()).then_some(rows))
     }
 }
@@ -53,15 +74,24 @@ pub(crate) async fn read_chunk(
     position: Position,
     chunk: &BulkChunk,
 ) -> Result<Inserts, EpochError> {
-    Fetch::begin(host, chunk.key(cluster)).finish(host, cluster, position, chunk).await
+    Fetch::begin(host, cluster, chunk, false).finish(host, cluster, position, chunk).await
 }
 
 impl Fetch {
-    fn begin(host: &Host, key: String) -> Self {
-        let (sender, object) = oneshot::channel();
-        let (own_host, own_key) = (host.clone(), key.clone());
-        let task = Task::spawn(&*host.runtime, async move { drop(sender.send(own_host.store.get(&own_key).await)) });
-        Self { key, object, _task: task }
+    fn begin(host: &Host, cluster: ClusterId, chunk: &BulkChunk, should_unpack: bool) -> Self {
+        let (sender, outcome) = oneshot::channel();
+        let (own_host, own_chunk) = (host.clone(), chunk.clone());
+        let task = Task::spawn(&*host.runtime, async move {
+            let fetched = match own_host.store.get(&own_chunk.key(cluster)).await {
+                Ok(object) if should_unpack => {
+                    let unpack = move || own_chunk.unpack(&object).map_or(Fetched::Object(Ok(object)), Fetched::Rows);
+                    own_host.runtime.offload(unpack).await
+                }
+                answer => Fetched::Object(answer),
+            };
+            drop(sender.send(fetched));
+        });
+        Self { key: chunk.key(cluster), rows: chunk.rows, outcome, _task: task }
     }
 
     /// A chunk is part of the log, so one that is missing or damaged, and has no copy there, is as grave as a damaged
@@ -75,8 +105,12 @@ impl Fetch {
         chunk: &BulkChunk,
     ) -> Result<Inserts, EpochError> {
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
-        // The task is dropped unfinished only when the node is shutting down.
-        let Ok(mut answer) = self.object.await else { return std::future::pending().await };
+        let mut answer = match self.outcome.await {
+            Ok(Fetched::Rows(rows)) => return Ok(rows),
+            Ok(Fetched::Object(answer)) => answer,
+            // The task is dropped unfinished only when the node is shutting down.
+            Err(oneshot::Canceled) => return std::future::pending().await,
+        };
         let mut may_have_copy = true;
         loop {
             let loss = match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {

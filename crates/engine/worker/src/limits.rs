@@ -2,6 +2,13 @@
 
 use std::time::Duration;
 
+pub(crate) mod chunks {
+    /// The leader names the chunks of so many waves in advance.
+    pub(crate) const WAVES_AHEAD: usize = 3;
+    /// Those are unpacked early only if they take at most one part in this many of the room that a worker has left.
+    pub(crate) const ROOM_PER_BYTE_AHEAD: u64 = 8;
+}
+
 pub(crate) mod alert_searches {
     use super::Duration;
 

@@ -20,7 +20,7 @@ pub(crate) struct Wave {
     pub is_full_run: bool,
     /// By rank, the chunk that each worker is to read.
     pub chunks: Vec<AdmittedChunk>,
-    /// Likewise those that the next wave will probably have, for fetching ahead.
+    /// Likewise those that the next few waves will probably have, one wave after another, for fetching ahead.
     pub next_chunks: Vec<BulkChunk>,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,

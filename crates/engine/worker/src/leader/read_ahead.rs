@@ -13,6 +13,7 @@ use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 
 use super::sequencer::Sequencer;
+use crate::limits::chunks::WAVES_AHEAD;
 use crate::limits::leader_read_ahead::RECORD_ID_LIMIT;
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
@@ -98,13 +99,13 @@ impl ReadAhead {
     }
 }
 
-/// The first so many chunks in a backlog.
-pub(super) fn first_chunks(backlog: &VecDeque<Logged>, count: usize) -> Vec<BulkChunk> {
+/// The chunks that so many workers will probably read in the next few waves.
+pub(super) fn first_chunks(backlog: &VecDeque<Logged>, workers: usize) -> Vec<BulkChunk> {
     let chunks = backlog.iter().filter_map(|logged| match &logged.record {
         Record::Bulk(chunk) => Some(chunk.without_sketch()),
         _ => None,
     });
-    chunks.take(count).collect()
+    chunks.take(WAVES_AHEAD * workers).collect()
 }
 
 /// About what a decoded record takes. Names and runs of ids take a few times what they do in the log.
