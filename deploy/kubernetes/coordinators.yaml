@@ -1,4 +1,4 @@
-# A StatefulSet, since workers must know the coordinators' names in advance, and each keeps a copy of the recent logs.
+# A StatefulSet, since workers must know the coordinators' names in advance, and each keeps a copy of the log.
 apiVersion: v1
 kind: Service
 metadata: { name: coordinator }
@@ -8,7 +8,7 @@ spec:
   selector: { app: tidewater, role: coordinator }
   ports: [{ name: nodes, port: 7402 }]
 ---
-# Writes pause while two coordinators are away.
+# Writes pause while three coordinators are away, so this leaves room for one failure more.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: coordinator }
@@ -22,12 +22,12 @@ kind: StatefulSet
 metadata: { name: coordinator }
 spec:
   serviceName: coordinator
-  replicas: 3
+  replicas: 5
   podManagementPolicy: Parallel
-  # Every write waits for a sync on two of these disks, so choose a class of SSDs.
+  # Every write waits for a sync on three of these disks, so choose a class of SSDs.
   volumeClaimTemplates:
     - metadata: { name: disk }
-      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 50Gi } } }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 100Gi } } }
   selector:
     matchLabels: { app: tidewater, role: coordinator }
   template:
@@ -66,4 +66,4 @@ spec:
           readinessProbe:
             httpGet: { port: 7502, path: /readyz }
           resources:
-            requests: { cpu: 500m, memory: 256Mi }
+            requests: { cpu: "1", memory: 512Mi }

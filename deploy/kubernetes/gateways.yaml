@@ -48,7 +48,7 @@ spec:
             - { name: disk, mountPath: /var/lib/tidewater }
           envFrom:
             - secretRef: { name: tidewater-store }
-          # A gateway opens its port only once Kafka answers.
+          # On Kafka, a gateway opens its port only once that answers.
           startupProbe:
             httpGet: { scheme: HTTPS, port: 7400, path: /healthz }
             periodSeconds: 2

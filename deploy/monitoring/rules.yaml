@@ -215,6 +215,14 @@ groups:
         annotations:
           summary: No backup has been finished for over a day.
 
+      # Both are 0 unless the coordinators replicate the log.
+      - alert: TidewaterLogSeatDown
+        expr: max(tidewater_log_seats_at_work) < max(tidewater_log_seats)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A coordinator's copy of the log takes no records. `tidewater status` says which.
+
       - alert: TidewaterNodeDown
         expr: up{job="tidewater-nodes"} == 0 or tidewater_ready{job="tidewater-nodes"} == 0
         for: 5m

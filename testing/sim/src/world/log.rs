@@ -152,7 +152,7 @@ impl LogClient {
         outcome.ok_or_else(|| LogError::Unavailable("no answer".into()))
     }
 
-    fn is_muted(&self) -> bool {
+    pub(super) fn is_muted(&self) -> bool {
         self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party))
     }
 

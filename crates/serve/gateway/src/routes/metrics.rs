@@ -85,7 +85,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     }
     registry.register("state", "1 for the state that this gateway sees, and 0 for the others", states);
     describe_replicas(&mut registry, &cluster.replicas());
-    cluster.log_status().iter().for_each(|log| describe_log(&mut registry, log));
+    describe_log(&mut registry, cluster.log_status());
     if let Some(latest) = cluster.connected().and_then(Reader::steady) {
         describe_cluster(&mut registry, &latest);
         let failing = f64::from(latest.value.are_checkpoints_failing || cluster.are_checkpoints_failing());
@@ -162,14 +162,13 @@ fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
     registry.register("replica_supersteps", "The supersteps that each replica has begun", supersteps);
 }
 
-fn describe_log(registry: &mut Registry, log: &LogStatus) {
-    for (name, help, count) in [
-        ("log_copies", "On how many disks a write is before it is acknowledged", log.copies),
-        ("log_seats", "The coordinators that keep a copy of the log", log.seats.len()),
-        ("log_seats_at_work", "Those that take new records", log.seats_at_work),
-    ] {
-        registry.register(name, help, ConstGauge::new(count as f64));
-    }
+fn describe_log(registry: &mut Registry, log: Option<LogStatus>) {
+    let mut count = |name, help, count: usize| registry.register(name, help, ConstGauge::new(count as f64));
+    let (seats, at_work) = log.as_ref().map_or((0, 0), |log| (log.seats.len(), log.seats_at_work));
+    count("log_seats", "The coordinators that keep a copy of a replicated log", seats);
+    count("log_seats_at_work", "Those that take new records", at_work);
+    let Some(log) = log else { return };
+    count("log_copies", "On how many disks a write is before it is acknowledged", log.copies);
     let mut gauge = |name, help, figure: fn(&SeatStatus) -> i64| {
         let family = Family::<[(&str, String); 1], Gauge>::default();
         log.seats.iter().for_each(|it| _ = family.get_or_create(&[("seat", label(&it.address))]).set(figure(it)));

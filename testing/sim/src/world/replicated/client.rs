@@ -63,6 +63,10 @@ impl Log for RecordedClient {
 
     async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
         let real = async {
+            // A script mutes a node to keep it from any proof of the end.
+            if self.model.is_muted() {
+                return self.append(filler.clone()).await;
+            }
             let end = self.model.log.end();
             let proven = self.real.proven_end(filler.clone()).await?;
             assert!(proven >= end, "the end was proven to be {proven}, though {end} was committed before");
