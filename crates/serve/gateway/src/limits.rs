@@ -91,10 +91,6 @@ impl Resource {
 pub const TOKEN_REQUEST_RATE: NonZero<u32> = NonZero::new(12_000).unwrap();
 /// So many screenings count as one request. A token may then make 240,000 a second, which is what several cores answer.
 pub const SCREENINGS_PER_REQUEST: u32 = 20;
-/// While the gateway's cores are short, a read counts as so many requests,
-pub const REQUESTS_PER_GREEDY_READ: u32 = 12;
-/// if its token has been using its whole rate for this long.
-pub const GREED_TIME: Duration = Duration::from_secs(1);
 /// Each so many bytes of an answer count as one more request.
 pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
 /// A request that is refused for its budget or its rights counts as this many. It does nobody any good, and a client

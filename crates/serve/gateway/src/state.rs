@@ -121,7 +121,7 @@ impl GatewayState {
         loop {
             sleep(CLEANUP_INTERVAL).await;
             self.0.pins.named().release_idle(Instant::now());
-            self.0.security.tend_budgets();
+            self.0.security.forget_idle_accounts();
             self.0.writes.forget_applied();
             reader.control().read(|state| self.0.metrics.note_checkpoints(state));
         }

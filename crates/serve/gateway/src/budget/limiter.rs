@@ -12,26 +12,10 @@ use crate::limits::RATE_BURST;
 /// A client that is ahead waits instead of being refused, since a refusal costs about as much as an answer, and can be
 /// asked for again at once.
 pub struct RateLimiter {
-    /// `None` if there is no limit.
-    debt: Option<Mutex<Debt>>,
+    /// When all costs so far will have been made up for. `None` if there is no limit.
+    settled_at: Option<Mutex<Instant>>,
     /// A request is charged only on leaving this, so one that is given up while it waits costs nothing.
     queue: tokio::sync::Mutex<()>,
-}
-
-struct Debt {
-    /// When nothing was last owed,
-    began_at: Instant,
-    /// and when all costs so far will have been made up for.
-    settled_at: Instant,
-}
-
-impl Debt {
-    fn add(&mut self, cost: Duration, now: Instant) {
-        if self.settled_at < now {
-            *self = Self { began_at: now, settled_at: now };
-        }
-        self.settled_at += cost;
-    }
 }
 
 /// Charges the time for which it lives, however that ends.
@@ -42,15 +26,14 @@ pub struct Timer<'a> {
 
 impl RateLimiter {
     pub(super) fn new(is_limited: bool) -> Self {
-        let debt = Debt { began_at: Instant::now(), settled_at: Instant::now() };
-        Self { debt: is_limited.then(|| Mutex::new(debt)), queue: tokio::sync::Mutex::default() }
+        Self { settled_at: is_limited.then(|| Mutex::new(Instant::now())), queue: tokio::sync::Mutex::default() }
     }
 
     /// Waits until earlier costs have been nearly made up for, and adds this one.
     pub async fn admit(&self, cost: Duration) {
-        let Some(debt) = &self.debt else { return };
+        let Some(settled_at) = &self.settled_at else { return };
         let _first = self.queue.lock().await;
-        let settled_at = debt.lock().settled_at;
+        let settled_at = *settled_at.lock();
         if settled_at > Instant::now() + RATE_BURST {
             sleep_until(settled_at - RATE_BURST).await;
         }
@@ -59,26 +42,27 @@ impl RateLimiter {
 
     /// Adds a cost that was not known beforehand.
     pub fn charge(&self, cost: Duration) {
-        if let Some(debt) = &self.debt {
-            debt.lock().add(cost, Instant::now());
+        if let Some(settled_at) = &self.settled_at {
+            let mut settled_at = settled_at.lock();
+            *settled_at = Instant::now().max(*settled_at) + cost;
         }
     }
 
     /// Adds a cost unless that would take the client further ahead than `burst`. Returns whether it did.
     pub fn try_charge(&self, cost: Duration, burst: Duration) -> bool {
-        let Some(debt) = &self.debt else { return true };
-        let (mut debt, now) = (debt.lock(), Instant::now());
-        let fits = now.max(debt.settled_at) + cost <= now + burst;
-        if fits {
-            debt.add(cost, now);
+        let Some(settled_at) = &self.settled_at else { return true };
+        let (mut settled_at, now) = (settled_at.lock(), Instant::now());
+        let later = now.max(*settled_at) + cost;
+        if later <= now + burst {
+            *settled_at = later;
         }
-        fits
+        later <= now + burst
     }
 
     /// Takes back a cost that was not incurred after all.
     pub fn refund(&self, cost: Duration) {
-        if let Some(debt) = &self.debt {
-            debt.lock().settled_at -= cost;
+        if let Some(settled_at) = &self.settled_at {
+            *settled_at.lock() -= cost;
         }
     }
 
@@ -87,19 +71,7 @@ impl RateLimiter {
     }
 
     pub(super) fn is_settled(&self) -> bool {
-        self.debt.as_ref().is_none_or(|debt| debt.lock().settled_at <= Instant::now())
-    }
-
-    /// For how long its client has used all of its rate, as of its last cost.
-    pub(super) fn spent_for(&self) -> Duration {
-        self.debt.as_ref().map_or(Duration::ZERO, |debt| debt.lock().began_at.elapsed())
-    }
-
-    #[cfg(test)]
-    pub(super) fn pretend_spent_for(&self, time: Duration) {
-        let now = Instant::now();
-        *self.debt.as_ref().unwrap().lock() =
-            Debt { began_at: now - time, settled_at: now + 10 * RATE_BURST * u32::from(!time.is_zero()) };
+        self.settled_at.as_ref().is_none_or(|settled_at| *settled_at.lock() <= Instant::now())
     }
 }
 
@@ -122,7 +94,7 @@ mod tests {
         assert!(began.elapsed() >= RATE_BURST);
         limiter.admit(hour).await;
         assert!((0..100).all(|_| limiter.admit(hour).now_or_never().is_none()));
-        assert!(limiter.debt.as_ref().unwrap().lock().settled_at < began + 2 * hour);
+        assert!(*limiter.settled_at.as_ref().unwrap().lock() < began + 2 * hour);
         let unlimited = RateLimiter::new(false);
         assert!((0..100).all(|_| unlimited.admit(hour).now_or_never().is_some()));
     }

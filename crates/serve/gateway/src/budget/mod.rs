@@ -6,7 +6,6 @@
 //! request wait. Whatever it leaves behind for ever is taken from an [`Allowance`].
 
 pub mod connections;
-mod cores;
 mod handshakes;
 mod limiter;
 pub mod queue;
@@ -22,13 +21,12 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
-use self::cores::Cores;
 use self::handshakes::AddressHandshakes;
 pub use self::handshakes::Handshakes;
 pub use self::limiter::RateLimiter;
 use crate::limits::{
-    ANONYMOUS_REQUEST_COST, Allowance, GREED_TIME, RATE_BURST, REQUESTS_PER_GREEDY_READ, Resource,
-    SCREENINGS_PER_REQUEST, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND,
+    ANONYMOUS_REQUEST_COST, Allowance, RATE_BURST, Resource, SCREENINGS_PER_REQUEST, SMALL_ANSWER_BYTES_MAX,
+    UPLOAD_BYTES_PER_SECOND,
 };
 use crate::refusal::Refusal;
 
@@ -50,7 +48,6 @@ type Semaphores = [Arc<Semaphore>; Resource::ALL.len()];
 pub struct Budgets {
     token_request_cost: Duration,
     total: Arc<Semaphores>,
-    cores: Arc<Cores>,
     accounts: Mutex<HashMap<Holder, Arc<Account>>>,
 }
 
@@ -59,7 +56,6 @@ pub struct Account {
     holder: Holder,
     share: Semaphores,
     total: Arc<Semaphores>,
-    cores: Arc<Cores>,
     request_cost: Duration,
     /// Every request is charged to this,
     requests: RateLimiter,
@@ -86,7 +82,7 @@ impl Budgets {
     pub fn new(token_request_rate: NonZero<u32>) -> Self {
         let token_request_cost = Duration::from_secs(1) / token_request_rate.get();
         let total = Resource::ALL.map(|resource| Arc::new(Semaphore::new(resource.budget().total)));
-        Self { token_request_cost, total: Arc::new(total), cores: Arc::default(), accounts: Mutex::default() }
+        Self { token_request_cost, total: Arc::new(total), accounts: Mutex::default() }
     }
 
     pub fn account(&self, holder: Holder) -> Arc<Account> {
@@ -97,7 +93,6 @@ impl Budgets {
                 holder: holder.clone(),
                 share: budgets.map(|it| Arc::new(Semaphore::new(if is_trusted { it.total } else { it.share }))),
                 total: self.total.clone(),
-                cores: self.cores.clone(),
                 request_cost: match holder {
                     Holder::Anonymous(_) => ANONYMOUS_REQUEST_COST,
                     _ => self.token_request_cost,
@@ -111,11 +106,6 @@ impl Budgets {
             })
         };
         self.accounts.lock().entry(holder).or_insert_with_key(open).clone()
-    }
-
-    /// To be called about once a second.
-    pub fn look_at_cores(&self) {
-        self.cores.take_reading();
     }
 
     /// Forgets the accounts that hold nothing and owe nothing.
@@ -184,15 +174,6 @@ impl Account {
     /// Waits until this holder's rate allows one more request, and charges for it.
     pub async fn admit_request(&self) {
         self.requests.admit(self.request_cost).await;
-    }
-
-    /// The same for a read. A holder's whole rate may be most of a small machine, so one that keeps using it all pays more
-    /// while cores are short, and leaves them to supersteps and writes.
-    pub async fn admit_read(&self) {
-        self.admit_request().await;
-        if self.cores.are_short() && self.requests.spent_for() >= GREED_TIME {
-            self.charge_requests(REQUESTS_PER_GREEDY_READ - 1);
-        }
     }
 
     /// The same for a screening, which costs less unless it [asks a home](Self::charge_read_at_home).
@@ -310,21 +291,6 @@ mod tests {
         let granted = (0..1000).filter(|_| spend("greedy", Allowance::BYTES_PER_SECOND).is_ok()).count();
         assert!(granted as u64 <= began.elapsed().as_secs());
         assert!(spend("other", Allowance::BURST_BYTES).is_ok());
-    }
-
-    #[tokio::test]
-    async fn only_a_reader_that_keeps_using_its_whole_rate_pays_more_and_only_while_cores_are_short() {
-        // A request costs a second.
-        let next_read_waits = async |is_greedy: bool, waited: u64| {
-            let budgets = Budgets::new(NonZero::<u32>::MIN);
-            budgets.cores.note([100, waited]);
-            let account = budgets.account(Holder::Token("reader".into()));
-            account.requests.pretend_spent_for(if is_greedy { GREED_TIME } else { Duration::ZERO });
-            account.admit_read().await;
-            !account.requests.try_charge(Duration::ZERO, Duration::from_secs(2))
-        };
-        let waits = [next_read_waits(true, 50).await, next_read_waits(true, 5).await, next_read_waits(false, 50).await];
-        assert_eq!(waits, [true, false, false]);
     }
 
     #[test]

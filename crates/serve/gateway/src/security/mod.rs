@@ -76,12 +76,8 @@ impl Security {
         }
     }
 
-    /// To be called about once a second.
-    pub fn tend_budgets(&self) {
+    pub fn forget_idle_accounts(&self) {
         self.budgets.forget_idle();
-        if self.has_tokens() {
-            self.budgets.look_at_cores();
-        }
     }
 
     /// Follows changes to the file of tokens, and writes the audit log's counts.

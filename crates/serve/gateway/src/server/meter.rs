@@ -44,7 +44,6 @@ pub async fn meter(
     }
     match route {
         SCREENING => account.admit_screening().await,
-        _ if request.method().is_safe() => account.admit_read().await,
         _ => account.admit_request().await,
     }
     request.extensions_mut().insert(account.clone());
