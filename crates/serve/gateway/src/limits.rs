@@ -164,8 +164,8 @@ pub const QUEUE_LIMIT: Duration = Duration::from_millis(5);
 pub const LONG_QUEUE_MIN: i64 = 128;
 /// A gateway is overloaded once most requests have met one in two windows of this length.
 pub const OVERLOAD_WINDOW: Duration = Duration::from_millis(100);
-/// The least time between two of one connection's refusals for that. A thousand connections then cost a twentieth of a core.
-pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+/// The least time between two of one connection's refusals for that, which is what `Retry-After` asks for.
+pub const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// The memory for scores, unless the settings say otherwise. It holds 89 million that are above 0.
 pub const SCREENING_BYTES: u64 = 1 << 30;
 

@@ -3,6 +3,7 @@
 //!
 //! A backlog must not feed itself. So a read is given up before it is sent, if it is too late, and never takes its
 //! connection with it. Few connections are opened at once, and reads that are late wait behind those that are not.
+//! Of those the youngest go first, since the oldest would be given up on their way.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -135,7 +136,7 @@ impl Balancer {
         }
         while !(state.timely.is_empty() && state.late.is_empty())
             && let Some(number) = state.choose(now, |_, gateway| gateway.has_room(now))
-            && let Some(read) = state.timely.pop_front().or_else(|| state.late.pop_front())
+            && let Some(read) = state.timely.pop_front().or_else(|| state.late.pop_back())
         {
             read.first_gateway.set(Some(number));
             read.attempts_open.set(1);
