@@ -81,6 +81,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [sql-doubts](sql-doubts.md) | SQL on rounded times, dropped calls and caps: bounds, probes, and exact fractions |
 | [sql-tried](sql-tried.md) | A second trial of that: orders, overflow, spans in aggregates, calls without fields, and rules at a cap |
 | [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
+| [screening](screening.md) | Scores in the gateways' memory, shedding, and readers that outlast a stall |
 | [frozen-gateways](frozen-gateways.md) | When a client repeats a request elsewhere |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names |

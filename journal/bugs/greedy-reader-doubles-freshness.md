@@ -15,4 +15,4 @@
 | `--greedy all` | 82 / 307 | 85 / 201 | 71 / 170 |
 | The same, in the idle class | 77 / 240 | 83 / 222 | 75 / 216 |
 
-That gains nothing, and could starve checkpoints. A rate that falls while supersteps are slow might help, and was not tried. Where cores are short, lower `token_request_rate`.
+That gains nothing, and could starve checkpoints. A rate that falls while cores are short [gained nothing either](../screening.md#what-did-not-work-or-was-not-tried). Where cores are short, lower `token_request_rate`.

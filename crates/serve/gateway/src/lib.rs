@@ -12,7 +12,7 @@
 //! | `state` | The owners of all state, from which a handler extracts those that it needs |
 //! | `reads`, `writes` | Floors, pins and the forms of results; whether a write may be logged, and logging it |
 //! | `status`, `security`, `http` | Metrics and the timeline; tokens and the audit log; taking requests apart |
-//! | `cluster`, `budget` | The connection to the cluster; what one client may take |
+//! | `cluster`, `budget` | The connection to the cluster; what one client may take, and shedding reads |
 //! | `parse` | From a request's body to a batch |
 //! | `refusal`, `limits` and the other files | What all of the above share |
 
