@@ -217,7 +217,7 @@ class Client:
         return self._read(Status, "/v1/status", {})
 
     def screen(self, number: int | str) -> Screening:
-        """The score of an id, or of a number as it was dialled, which is 0 if it is unknown. This is the cheapest read."""
+        """The score of an id, or of a number as it was dialled, which is 0 if it is unknown. No read is cheaper."""
         written = quote(number, safe="+") if isinstance(number, str) else f"id:{operator.index(number)}"
         return self._read(Screening, f"/v1/screen/{written}", {})
 
