@@ -13,9 +13,13 @@ Figures are recall of unflagged fraud at one false alarm in a thousand, as the m
 | Easier / harder | Before | After |
 |---|--:|--:|
 | From flags | .59 / .34 | .89 / .58 |
+| After a week of review, judged on another seed | .93 / .58 | .97 / .86 |
 | From another week's outcomes | .99 / .88 | 1.00 / .96 |
 | As shipped | .44 / .27 | The same model |
 | Average precision on BUPT's real calls, from flags | .44 | .48 |
+
+The review had 40 verdicts a day, all right, since these networks are small. The old `train` was given the verdicts that the new one's queue had gathered. That row was measured once, after the methods were chosen.
+The new figures are of the library, and those from outcomes are of the tuned model. On societies and worlds, old and new training were not compared.
 
 Learning from flags on a million numbers without fields took 99 s of processor time and 1.0 GB, reading included.
 
@@ -72,7 +76,7 @@ What is left to try is a definition in which a large caller keeps the triangles 
 
 With fields, three rounds and those constraints had .49 / .22 against .44 / .27, and the same recall on societies. That is no reason to change everyone's scores.
 
-So three rounds are the default only for models from nothing.
+So three rounds are the default only for models from nothing. What they save in processor time was lost in the noise: replaying 200,000 subscribers, computing took 4.8, 3.7 and 3.9 µs an update with the five rounds, and 4.2, 4.1 and 4.2 with three of them. A replay has no barriers to save.
 
 Common neighbours are still counted for every model. Labels pass between contacts that have one, whatever the trees ask, so leaving them out needs a new version of the definition.
 
