@@ -33,7 +33,8 @@ One core served, with 96 connections, skewed numbers and a tenth unknown. The bu
 | `/v1/subscribers`, three runs | 27,000 to 44,000 | 23 to 38 |
 
 The profile is flat, with 60% in the kernel. **Under `bench` it is worse.** Two gateways of one core each, beside 20,000 updates a second, were offered 66,000 screenings a second, and fell behind: the median was 209 ms, and 2% were missed.
-The stream alone took 0.56 of their two cores, and `bench` had up to 2,700 connections open.
+The stream alone took 0.56 of their two cores, and `bench` had up to 2,700 connections open. Without a floor, 27% were missed. At 50,000 a second, with a worker frozen for 3 s, 1.7% were, and the gateways were saturated there too.
+Those runs predate the last changes to shedding and to late reads.
 
 ## Shedding
 
@@ -44,7 +45,7 @@ The stream alone took 0.56 of their two cores, and `bench` had up to 2,700 conne
 | Refuse a connection at most four times a second | Refusals were a third to a half of all answers |
 | **At most once a second** | Chosen |
 
-These are answers a second, as a share of those with 96 connections, when 3,000 connections ask as fast as they can. The last two rows are unoptimised builds.
+These are answers a second, as a share of those with 96 connections, when 3,000 connections ask as fast as they can. The last two rows are from the tests' build.
 
 | | Screenings | `/v1/subscribers` |
 |---|--:|--:|

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""check.py TIDEWATER: makes calls through Kamailio and a small cluster, all on loopback, and says what became of each."""
+"""check.py TIDEWATER: makes calls through Kamailio and a small cluster on loopback, and checks each."""
 
 import contextlib
 import socket
@@ -68,7 +68,8 @@ def flag_when_up() -> None:
     rows = f"source,seq,op,src,dst,weight,time\ncheck,1,flag,{FRAUD},,,\n".encode()
     for _ in range(300):
         with contextlib.suppress(OSError):
-            urllib.request.urlopen(urllib.request.Request(f"{GATEWAY}/v1/updates", rows, {"Content-Type": "text/csv"}))
+            write = urllib.request.Request(f"{GATEWAY}/v1/updates", rows, {"Content-Type": "text/csv"})
+            urllib.request.urlopen(write)
             urllib.request.urlopen(f"{GATEWAY}/v1/subscribers/{FRAUD}?min_cutoff=1")
             return
         time.sleep(0.1)
