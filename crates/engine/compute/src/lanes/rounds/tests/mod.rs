@@ -17,10 +17,12 @@ use tidewater_protocol::settings::{Limits, Settings};
 use self::probe::Probe;
 use super::Programs;
 use crate::Catalog;
+use crate::cores::CoreKind;
 use crate::exchange::{Peers, in_memory};
 use crate::lanes::apply::Shard;
 use crate::lanes::apply::tests::{Dice, Scatter, Wave};
 use crate::migrate::Migrator;
+use crate::rehearsal::{Act, rehearse};
 use crate::rounds::Publication;
 
 const WINDOW: Time = 8_000;
@@ -234,4 +236,32 @@ fn graphs_whose_hubs_come_and_go_agree_with_plain_runs() {
     let seeds = seeds(21);
     let demotions: usize = seeds.clone().map(|seed| agrees_with_plain_runs(seed, 1_400)).sum();
     assert!(demotions >= seeds.count() / 2, "only {demotions} hubs have shrunk");
+}
+
+/// Random moves leave a mirror of every large vertex on every worker, so these histories keep its neighbours together.
+#[test]
+fn a_hub_is_known_for_what_it_is_where_it_has_had_no_mirror() {
+    let call = |(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
+    let act = |calls: &[(VertexId, VertexId)], moves: &[(VertexId, usize)]| Act {
+        changes: calls.iter().copied().map(call).collect(),
+        is_full_run: false,
+        moves: moves.iter().copied().collect(),
+    };
+    let star = Vec::from_iter((10..1_400).map(|leaf| (0, leaf)).chain([(1, 3), (2, 3)]));
+    let places = Vec::from_iter((10..1_400).chain([0]).map(|id| (id, 0)).chain([(1, 1), (2, 1)]));
+    let acts = [
+        act(&[(0, 10)], &[(0, 0)]),
+        act(&star, &places),
+        // The hub has no margin left to stand on until the notices of a new neighbour come, since it gets none.
+        act(&[(0, 5_000)], &[(5_000, 0)]),
+        // It is no common neighbour, whether its mirror comes with a call or with a move.
+        act(&[(1, 0), (2, 0)], &[(10, 2), (11, 2)]),
+        act(&[(1, 2), (10, 11)], &[]),
+    ];
+    let catalog = catalog(TriangleLimit::Neighbours);
+    let spec = ProgramSpec::from("ignored:rounds=1");
+    for (end, shown) in (1..).zip(rehearse(CoreKind::Lanes, &catalog, &spec, 3, &acts).unwrap()) {
+        let graph = plain::Graph::of(acts[..end].iter().flat_map(|act| act.changes.clone()));
+        assert!(shown.rows == catalog.run_plainly(&spec, &graph, usize::MAX).unwrap().rows, "after {end} supersteps");
+    }
 }
