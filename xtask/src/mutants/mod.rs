@@ -1,6 +1,7 @@
 //! Proof that the tests can fail: each of a list of bugs is switched on in a scratch copy, and must be caught.
 
 mod bugs;
+mod lane_rounds_bugs;
 mod lanes_bugs;
 mod log_bugs;
 mod planting;
@@ -18,6 +19,7 @@ use serde_json::Value;
 use xshell::{Shell, cmd};
 
 use self::bugs::BUGS;
+use self::lane_rounds_bugs::LANE_ROUNDS_BUGS;
 use self::lanes_bugs::LANES_BUGS;
 use self::log_bugs::LOG_BUGS;
 use self::planting::{Bug, SWITCH, plant};
@@ -31,11 +33,11 @@ const REPAIR_TESTS: &str = "the tests of repairs";
 /// Follows the name of a scenario that is run on the core of lanes.
 const ON_LANES: &str = " on lanes";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
-/// Those of `quorum` are a simulation of their own.
-const UNIT_TESTED: [&str; 5] = ["quorum", "graph", "protocol", "worker", "coordinator"];
+/// Those of `quorum` and `compute` are simulations of their own.
+const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "graph", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
-    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANES_BUGS)
+    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANE_ROUNDS_BUGS).chain(LANES_BUGS)
 }
 
 /// Checks that every bug still has its one place in the code, and its scenario.
