@@ -132,9 +132,8 @@ impl Lists {
             let Some((pair @ &Pair { sender, receiver, .. }, eligible)) = now.map(|it| (&it.0, it.1)) else { continue };
             let place = store.lane(receiver).place(receiver);
             // A mirror passes for what it was until its owner is heard, so the receiver has the last word.
-            if !eligible.has_changed()
-                && !(view.precedes(sender, receiver, place) && view.eligibility(receiver) == Presence::Kept)
-            {
+            let is_first = || view.precedes(sender, receiver, place) && view.eligibility(receiver) == Presence::Kept;
+            if !eligible.has_changed() && !is_first() {
                 continue;
             }
             if place.owner() == store.rank() {

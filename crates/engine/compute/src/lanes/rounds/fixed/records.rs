@@ -65,7 +65,7 @@ impl<P: Program> Records<P> {
         let start = self.layout.local(slot) * self.record_words;
         let words = &mut self.words[start..][..self.record_words];
         // This one test stands for those of all fields before the rounds.
-        assert!(words.len() * size_of::<u64>() > Self::ROUNDS_AT);
+        assert!(size_of_val(words) > Self::ROUNDS_AT);
         let check = u64::from_le(words[0]) as u32;
         words[0] ^= u64::from(check).to_le();
         ensure_parity(crc_of(words) == check);
