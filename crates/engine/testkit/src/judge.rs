@@ -15,6 +15,9 @@ use crate::case::Case;
 /// On graphs this small, a program that is still changing after so many rounds is taken never to stop.
 pub(crate) const PATIENCE: usize = 5_000;
 
+/// They take different shortcuts, so a program that promises too much may fail on only one.
+const CORES: [CoreKind; 2] = [CoreKind::Paged, CoreKind::Lanes];
+
 pub(crate) struct Judge<'a> {
     catalog: &'a Catalog,
     program: ProgramSpec,
@@ -62,12 +65,12 @@ impl<'a> Judge<'a> {
                 },
             }
         }
-        match rehearse(CoreKind::Paged, self.catalog, &self.program, case.workers, &acts) {
+        CORES.into_iter().find_map(|core| match rehearse(core, self.catalog, &self.program, case.workers, &acts) {
             Err(failure) => Some(Finding::EngineFailure(failure.to_string())),
             Ok(shown) => due.iter().zip(&shown).zip(1..).find_map(|((due, shown), superstep)| {
                 self.difference(due, shown).map(|difference| Finding::Inexact(superstep, difference))
             }),
-        }
+        })
     }
 
     pub(crate) fn advise(&self, case: &Case, finding: &Finding) -> &'static str {
@@ -76,10 +79,10 @@ impl<'a> Judge<'a> {
         let acts = case.acts();
         let graph = graph_after(&acts);
         let is_pure = (0..8).map(|_| self.run(&graph)).all_equal();
-        let at_once = || {
+        let at_once = |core| {
             let changes = acts.iter().flat_map(|act| act.changes.clone()).collect();
             let full_run = Act { changes, is_full_run: true, ..Act::default() };
-            rehearse(CoreKind::Paged, self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
+            rehearse(core, self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
         };
         match finding {
             Finding::PlainFailure(..) => "A cluster would switch it off, or if it never settles, stop making progress.",
@@ -88,7 +91,7 @@ impl<'a> Judge<'a> {
                 "Neighbours come in no particular order, so no result may depend on it. Settle ties by value or by id, \
                  and add up whole numbers, since sums of floats depend on their order."
             }
-            _ if at_once() == self.run(&graph).ok() => {
+            _ if CORES.into_iter().all(|core| at_once(core) == self.run(&graph).ok()) => {
                 "From scratch the engine agrees with the plain run, so a shortcut promises too much. Look at \
                  `distinguishes`, and at `set_margin`, `update_margin` and `update_outcome`, or at `stands`."
             }
