@@ -156,7 +156,7 @@ fn answers(kind: CoreKind, lane_count: usize, page_items_max: usize, last_day: T
         .with("probe", move |_| Ok(Probe::<true, 1> { name: "probe", rounds: 1, has_totals: false, limit }));
     let programs = vec!["probe".parse().unwrap()];
     let settings = Settings { limits, programs, window: Some(2 * DAY), ..Settings::default() };
-    let maker = CoreMaker { kind, catalog: catalog, ..CoreMaker::default() };
+    let maker = CoreMaker { kind, catalog, ..CoreMaker::default() };
     let outcome = in_memory(2, settings, async |peers| {
         let mut peers = peers.with_lanes(Lanes::shuffled(lane_count, 1));
         let schemas = maker.catalog.schemas(&peers.epoch().settings.programs)?;
