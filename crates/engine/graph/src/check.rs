@@ -176,7 +176,23 @@ fn crc_by_instruction(seed: u32, bytes: &[u8]) -> Option<u32> {
     Some(crc as u32)
 }
 
-#[cfg(not(target_arch = "x86_64"))]
+#[cfg(target_arch = "aarch64")]
+#[inline(always)]
+#[allow(unsafe_code)]
+fn crc_by_instruction(seed: u32, bytes: &[u8]) -> Option<u32> {
+    use std::arch::aarch64::{__crc32cb, __crc32cd};
+
+    #[target_feature(enable = "crc")]
+    fn crc(seed: u32, bytes: &[u8]) -> u32 {
+        let (words, rest) = bytes.as_chunks();
+        let crc = words.iter().fold(seed, |crc, &word| __crc32cd(crc, u64::from_le_bytes(word)));
+        rest.iter().fold(crc, |crc, &byte| __crc32cb(crc, byte))
+    }
+    // SAFETY: the processor has the instructions.
+    std::arch::is_aarch64_feature_detected!("crc").then(|| unsafe { crc(seed, bytes) })
+}
+
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 #[inline(always)]
 fn crc_by_instruction(_seed: u32, _bytes: &[u8]) -> Option<u32> {
     None

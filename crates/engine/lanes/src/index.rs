@@ -1,14 +1,14 @@
-//! From an id to its number in a lane. The ids themselves are in the heads.
+//! From a key to its number: from an id to its head in a lane, or from a neighbour to its position in a long list. The
+//! keys themselves are kept there, and not here.
 //!
 //! A bucket is a cache line. An entry that finds its bucket full goes to a later one, and each bucket counts the entries
 //! that have passed it, so a search knows where to stop and a removal leaves nothing behind.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_model::VertexId;
 use tidewater_model::hash::{TableKey, below};
 
 use crate::region::Region;
-use crate::{Head, crc, ensure_parity, fetch};
+use crate::{crc, ensure_parity, fetch};
 
 const ENTRIES: usize = 11;
 /// On average in a bucket: when the index must grow, after it has, and when it shrinks.
@@ -22,14 +22,17 @@ struct Bucket {
     /// A byte of each entry's hash, or zero. The last is never used.
     tags: [u8; ENTRIES + 1],
     passed: u32,
-    locals: [u32; ENTRIES],
+    numbers: [u32; ENTRIES],
     crc: u32,
 }
 
+#[derive(Default)]
 pub(crate) struct Index {
     buckets: Region<Bucket>,
     count: usize,
-    key: TableKey,
+    secret: TableKey,
+    /// If that changed in memory, every search would miss in buckets that are whole. So a miss checks it by this.
+    secret_crc: u32,
 }
 
 impl Bucket {
@@ -57,11 +60,13 @@ impl Bucket {
     }
 }
 
-impl Index {
-    pub(crate) fn new() -> Self {
-        Self { buckets: Region::zeroed(1), count: 0, key: TableKey::default() }
-    }
+/// Every key with its number, for when the buckets are made anew.
+pub(crate) trait Entries: Iterator<Item = (u64, usize)> + Clone {}
 
+impl<T: Iterator<Item = (u64, usize)> + Clone> Entries for T {}
+
+impl Index {
+    #[inline(always)]
     pub(crate) fn len(&self) -> usize {
         self.count
     }
@@ -71,114 +76,128 @@ impl Index {
     }
 
     #[inline(always)]
-    pub(crate) fn fetch_bucket(&self, id: VertexId) {
-        fetch(self.buckets.as_ptr().wrapping_add(self.start(id).0));
+    pub(crate) fn fetch_bucket(&self, key: u64) {
+        fetch(self.buckets.as_ptr().wrapping_add(self.start(key).0));
     }
 
-    /// Nearly always the id's number, if it has one. It reads only one bucket.
+    /// Nearly always the key's number, if it has one. It reads only one bucket.
     #[inline(always)]
-    pub(crate) fn guess(&self, id: VertexId) -> Option<usize> {
-        let (number, tag) = self.start(id);
-        let bucket = &self.buckets[number];
-        bucket.matching(tag).next().map(|place| bucket.locals[place] as usize)
+    pub(crate) fn guess(&self, key: u64) -> Option<usize> {
+        let (position, tag) = self.start(key);
+        let bucket = self.buckets.get(position)?;
+        bucket.matching(tag).next().map(|place| bucket.numbers[place] as usize)
     }
 
-    /// What is found is right if its head is. What is missed has been looked for in buckets and heads that are whole.
+    /// `has_key` says whether a number is the key's, and must check what it has read before it says no. Then a key that is
+    /// missed has been looked for only in what is whole.
     #[inline(always)]
-    pub(crate) fn find(&self, id: VertexId, heads: &[Head]) -> Option<usize> {
-        let (mut number, tag) = self.start(id);
+    pub(crate) fn find(&self, key: u64, has_key: impl Fn(usize) -> bool) -> Option<usize> {
+        let (mut position, tag) = self.start(key);
         for _ in 0..self.buckets.len() {
-            let bucket = &self.buckets[number];
+            let bucket = &self.buckets[position];
             for place in bucket.matching(tag) {
-                let local = bucket.locals[place] as usize;
-                let head = &heads[local];
-                if head.id == id && head.is_used() {
-                    return Some(local);
+                if has_key(bucket.numbers[place] as usize) {
+                    return Some(bucket.numbers[place] as usize);
                 }
-                head.check();
             }
             ensure_parity(bucket.crc == bucket.crc());
             if bucket.passed == 0 {
                 break;
             }
-            number = self.after(number);
+            position = self.after(position);
         }
+        ensure_parity(self.secret_crc == self.crc_of_secret());
         None
     }
 
-    /// Adds an id that is not there, and has no head yet.
-    pub(crate) fn insert(&mut self, id: VertexId, local: usize, heads: &[Head]) {
-        self.reserve(self.count + 1, heads);
-        let (mut number, tag) = self.start(id);
+    /// Adds a key that is not among the `others`.
+    pub(crate) fn insert(&mut self, key: u64, number: usize, others: impl Entries) {
+        self.reserve(self.count + 1, others);
+        let (mut position, tag) = self.start(key);
         loop {
-            let bucket = &mut self.buckets[number];
+            let bucket = &mut self.buckets[position];
             if let Some(place) = bucket.matching(0).next() {
                 self.count += 1;
-                return bucket.edit(|bucket| (bucket.tags[place], bucket.locals[place]) = (tag, local as u32));
+                return bucket.edit(|bucket| (bucket.tags[place], bucket.numbers[place]) = (tag, number as u32));
             }
             bucket.edit(|bucket| bucket.passed += 1);
-            number = self.after(number);
+            position = self.after(position);
         }
     }
 
-    pub(crate) fn remove(&mut self, id: VertexId, local: usize) {
-        let (mut number, tag) = self.start(id);
-        loop {
-            let bucket = &mut self.buckets[number];
-            if let Some(place) = bucket.matching(tag).find(|&place| bucket.locals[place] as usize == local) {
-                self.count -= 1;
-                return bucket.edit(|bucket| bucket.tags[place] = 0);
+    /// Gives a key that has this number another one, or removes it.
+    pub(crate) fn replace(&mut self, key: u64, number: usize, new: Option<usize>) {
+        let (mut position, tag) = self.start(key);
+        self.count -= usize::from(new.is_none());
+        for _ in 0..self.buckets.len() {
+            let bucket = &mut self.buckets[position];
+            if let Some(place) = bucket.matching(tag).find(|&place| bucket.numbers[place] as usize == number) {
+                return bucket.edit(|bucket| match new {
+                    Some(new) => bucket.numbers[place] = new as u32,
+                    None => bucket.tags[place] = 0,
+                });
             }
-            bucket.edit(|bucket| bucket.passed = bucket.passed.checked_sub(1).expect("the id is in the index"));
-            number = self.after(number);
+            ensure_parity(bucket.passed > 0);
+            bucket.edit(|bucket| bucket.passed -= u32::from(new.is_none()));
+            position = self.after(position);
         }
+        ensure_parity(false);
     }
 
-    /// Makes room for so many ids in all.
+    /// Makes room for so many keys in all.
     #[inline]
-    pub(crate) fn reserve(&mut self, count: usize, heads: &[Head]) {
+    pub(crate) fn reserve(&mut self, count: usize, entries: impl Entries) {
         if count > self.buckets.len() * LOAD_MAX {
-            self.rebuild(count.div_ceil(LOAD_MAX - 1).max(self.count.div_ceil(LOAD_REBUILT)), heads);
+            self.rebuild(count.div_ceil(LOAD_MAX - 1).max(self.count.div_ceil(LOAD_REBUILT)), entries);
         }
     }
 
-    pub(crate) fn shrink_if_sparse(&mut self, heads: &[Head]) {
+    pub(crate) fn shrink_if_sparse(&mut self, entries: impl Entries) {
         if self.count + 64 < self.buckets.len() * LOAD_MIN {
-            self.rebuild(self.count / LOAD_REBUILT + 1, heads);
+            self.rebuild(self.count / LOAD_REBUILT + 1, entries);
         }
     }
 
-    /// The heads have all that it needs, so the old buckets go first.
+    /// The entries are all that it needs, so the old buckets go first.
     #[cold]
-    fn rebuild(&mut self, bucket_count: usize, heads: &[Head]) {
+    fn rebuild(&mut self, bucket_count: usize, entries: impl Entries) {
         const AHEAD: usize = 16;
         self.buckets = Region::default();
         self.buckets = Region::zeroed(bucket_count);
-        for (local, head) in heads.iter().enumerate().filter(|(_, head)| head.check().is_used()) {
-            heads.get(local + AHEAD).inspect(|ahead| self.fetch_bucket(ahead.id));
-            let (mut number, tag) = self.start(head.id);
+        let mut ahead = entries.clone().skip(AHEAD);
+        for (key, number) in entries {
+            ahead.next().inspect(|&(key, _)| self.fetch_bucket(key));
+            let (mut position, tag) = self.start(key);
             let place = loop {
-                match self.buckets[number].matching(0).next() {
+                match self.buckets[position].matching(0).next() {
                     Some(place) => break place,
-                    None => self.buckets[number].passed += 1,
+                    None => self.buckets[position].passed += 1,
                 }
-                number = self.after(number);
+                position = self.after(position);
             };
-            (self.buckets[number].tags[place], self.buckets[number].locals[place]) = (tag, local as u32);
+            (self.buckets[position].tags[place], self.buckets[position].numbers[place]) = (tag, number as u32);
         }
         self.buckets.iter_mut().for_each(|bucket| bucket.crc = bucket.crc());
+        self.secret_crc = self.crc_of_secret();
     }
 
-    /// An id's first bucket, and its tag.
+    /// With the number of buckets, which decides as much where a key goes. It is zero while there are none.
     #[inline(always)]
-    fn start(&self, id: VertexId) -> (usize, u8) {
-        let hash = self.key.hash(id);
+    fn crc_of_secret(&self) -> u32 {
+        let words = [bytemuck::cast(self.secret), self.buckets.len() as u64];
+        if self.buckets.is_empty() { 0 } else { crc(0, bytemuck::bytes_of::<[u64; 2]>(&words)) }
+    }
+
+    /// A key's first bucket, and its tag.
+    #[inline(always)]
+    fn start(&self, key: u64) -> (usize, u8) {
+        let hash = self.secret.hash(key);
         (below(hash, self.buckets.len()), (hash as u8).max(1))
     }
 
     #[inline(always)]
-    fn after(&self, number: usize) -> usize {
-        if number + 1 == self.buckets.len() { 0 } else { number + 1 }
+    fn after(&self, position: usize) -> usize {
+        if position + 1 == self.buckets.len() { 0 } else { position + 1 }
     }
 
     #[cfg(test)]

@@ -17,7 +17,7 @@ pub(crate) use self::copies::PastLane;
 pub use self::upkeep::Bytes;
 use crate::arena::Arena;
 use crate::heavy::Heavy;
-use crate::index::Index;
+use crate::index::{Entries, Index};
 use crate::long::LongLists;
 use crate::{Checked, Head, Layout, Place, Slot, Table, ensure_parity, fetch, flag};
 
@@ -54,7 +54,7 @@ impl Lane {
             window,
             window_length: Checked::new(window.map_or(0, Window::length)),
             heads: Table::default(),
-            index: Index::new(),
+            index: Index::default(),
             free: Vec::new(),
             lists: Arena::new(),
             longs: LongLists::default(),
@@ -150,7 +150,15 @@ impl Lane {
     /// The slot of a vertex, owned or mirrored.
     #[inline(always)]
     pub fn find(&self, id: VertexId) -> Option<Slot> {
-        self.index.find(id, &self.heads).map(|local| self.slot(local))
+        let heads = &self.heads[..];
+        let has_id = |local: usize| {
+            let is_it = heads[local].id == id && heads[local].is_used();
+            if !is_it {
+                heads[local].check();
+            }
+            is_it
+        };
+        self.index.find(id, has_id).map(|local| self.slot(local))
     }
 
     /// The same, and whether it is new. A new one is a mirror with this place. An old one keeps its place.
@@ -164,7 +172,7 @@ impl Lane {
 
     /// Makes room in the index for so many vertices and mirrors in all.
     pub fn reserve(&mut self, count: usize) {
-        self.index.reserve(count, &self.heads);
+        self.index.reserve(count, ids(&self.heads));
     }
 
     /// Frees a slot with all that it has. No tie and no mirror's list may still name it.
@@ -174,7 +182,7 @@ impl Lane {
         self.make_mirror(slot);
         self.drop_list(slot);
         self.before_slot_is_freed(slot);
-        self.index.remove(head.id, local);
+        self.index.replace(head.id, local, None);
         self.heads[local] = Head::default();
         self.free.push(local as u32);
     }
@@ -257,8 +265,13 @@ impl Lane {
         ensure_parity(self.heads[local] == Head::default());
         let slot = self.slot(local);
         self.before_head_changes(slot);
-        self.index.insert(id, local, &self.heads);
+        self.index.insert(id, local, ids(&self.heads));
         self.edit_head(slot, |head| (head.id, head.place, head.flags) = (id, place, flag::USED));
         slot
     }
+}
+
+/// What the index of some heads has.
+fn ids(heads: &[Head]) -> impl Entries {
+    heads.iter().enumerate().filter(|(_, head)| head.check().is_used()).map(|(local, head)| (head.id, local))
 }

@@ -1,8 +1,8 @@
 //! The list of a vertex with hundreds of neighbours, or millions. No change to it takes longer for that.
 
 use bytemuck::cast_slice;
-use hashbrown::HashTable;
 
+use crate::index::{Entries, Index};
 use crate::patch::change_of_crc;
 use crate::{Checked, Degrees, Slot, Tie, Ties, crc, ensure_parity};
 
@@ -19,13 +19,13 @@ pub(crate) struct LongList {
     length: Checked<u32>,
     pub(crate) degrees: Checked<Degrees>,
     /// The position of each neighbour.
-    positions: HashTable<u32>,
+    positions: Index,
 }
 
 impl LongList {
     pub(crate) fn of(ties: impl ExactSizeIterator<Item = Tie>, degrees: Degrees) -> Self {
-        let mut list = Self { positions: HashTable::with_capacity(ties.len()), ..Self::default() };
-        list.degrees = Checked::new(degrees);
+        let mut list = Self { degrees: Checked::new(degrees), ..Self::default() };
+        list.positions.reserve(ties.len(), std::iter::empty());
         list.reserve(ties.len().div_ceil(RUN));
         ties.for_each(|tie| _ = list.push(tie));
         list
@@ -50,14 +50,14 @@ impl LongList {
 
     #[inline]
     pub(crate) fn find(&self, other: Slot) -> Option<usize> {
-        let is_it = |&at: &u32| {
-            let is_it = self.others[at as usize] == other;
+        let is_it = |at: usize| {
+            let is_it = self.others[at] == other;
             if !is_it {
-                self.check_at(at as usize);
+                self.check_at(at);
             }
             is_it
         };
-        self.positions.find(spread(other), is_it).map(|&at| at as usize)
+        self.positions.find(other.into(), is_it)
     }
 
     /// Replaces a tie with one that has the same neighbour.
@@ -81,7 +81,7 @@ impl LongList {
             self.set_runs(at / RUN + 1);
         }
         self.put(at, tie);
-        self.positions.insert_unique(spread(tie.other), at as u32, |&at| spread(self.others[at as usize]));
+        self.positions.insert(tie.other.into(), at, positions(&self.others[..at]));
         self.length.update(|length| length + 1);
         at
     }
@@ -91,12 +91,10 @@ impl LongList {
         let last_at = self.len() - 1;
         self.check_at(last_at);
         let [gone, last] = [at, last_at].map(|at| self.ties().get(at));
-        let entry = self.positions.find_entry(spread(gone.other), |&it| it as usize == at);
-        ensure_parity(entry.map(|entry| entry.remove()).is_ok());
+        self.positions.replace(gone.other.into(), at, None);
         if at != last_at {
             self.put(at, last);
-            let entry = self.positions.find_mut(spread(last.other), |&it| it as usize == last_at);
-            ensure_parity(entry.map(|entry| *entry = at as u32).is_some());
+            self.positions.replace(last.other.into(), last_at, Some(at));
         }
         self.length.update(|length| length - 1);
         self.set_runs(last_at.div_ceil(RUN));
@@ -126,7 +124,7 @@ impl LongList {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.others.capacity() * 10 + self.crcs.capacity() * size_of::<u32>() + self.positions.allocation_size()
+        self.others.capacity() * 10 + self.crcs.capacity() * size_of::<u32>() + self.positions.bytes()
     }
 
     fn reserve(&mut self, runs: usize) {
@@ -145,17 +143,20 @@ impl LongList {
     }
 
     #[cfg(test)]
-    pub(crate) fn memory(&mut self) -> [&mut [u8]; 4] {
+    pub(crate) fn memory(&mut self) -> [&mut [u8]; 5] {
         use bytemuck::cast_slice_mut as bytes;
-        [bytes(&mut self.others), bytes(&mut self.made), bytes(&mut self.metas), bytes(&mut self.crcs)]
+        [
+            bytes(&mut self.others),
+            bytes(&mut self.made),
+            bytes(&mut self.metas),
+            bytes(&mut self.crcs),
+            self.positions.memory(),
+        ]
     }
 }
 
-/// A table takes its buckets from the low bits, and its tags from the high ones.
-#[inline(always)]
-fn spread(slot: Slot) -> u64 {
-    let product = u64::from(slot).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-    product ^ (product >> 32)
+fn positions(others: &[Slot]) -> impl Entries {
+    others.iter().enumerate().map(|(at, &other)| (other.into(), at))
 }
 
 /// A lane's long lists, by number.

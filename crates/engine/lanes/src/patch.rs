@@ -67,7 +67,21 @@ fn by_instruction<const N: usize>(factors: [[u32; 2]; N]) -> Option<u64> {
     Some(sum)
 }
 
-#[cfg(not(target_arch = "x86_64"))]
+#[cfg(target_arch = "aarch64")]
+#[inline(always)]
+#[allow(unsafe_code)]
+fn by_instruction<const N: usize>(factors: [[u32; 2]; N]) -> Option<u64> {
+    #[target_feature(enable = "neon,aes")]
+    fn sum<const N: usize>(factors: [[u32; 2]; N]) -> u64 {
+        factors
+            .iter()
+            .fold(0, |sum, &[bits, power]| sum ^ std::arch::aarch64::vmull_p64(bits.into(), power.into()) as u64)
+    }
+    // SAFETY: the processor has the instruction, which comes with those for AES.
+    std::arch::is_aarch64_feature_detected!("aes").then(|| unsafe { sum(factors) })
+}
+
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 #[inline(always)]
 fn by_instruction<const N: usize>(_factors: [[u32; 2]; N]) -> Option<u64> {
     None

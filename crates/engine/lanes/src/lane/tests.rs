@@ -267,7 +267,7 @@ proptest! {
 
     #[test]
     fn one_or_two_changed_bits_are_noticed_whatever_is_written_later(
-        part in 0..8_usize,
+        part in 0..9_usize,
         degree in prop_oneof![1..40_u32, 1..255_u32],
         bits: [prop::sample::Index; 2],
         is_same_place_in_each_word: bool,
@@ -290,7 +290,8 @@ proptest! {
         let look = || {
             [0, 1].into_iter().for_each(|slot| lane.set_common(slot, 0, 9));
             lane.scrub(u64::MAX);
-            lane.find(99);
+            // An index is checked by the searches that miss.
+            (1_000..2_000).for_each(|absent| _ = (lane.find(absent.into()), lane.find_tie(1, absent)));
         };
         prop_assert!(is_noticed(look));
     }
@@ -328,4 +329,20 @@ fn lists_that_all_grow_leave_few_of_their_old_blocks_behind() {
     }
     assert!(lane.bytes().spare < lane.bytes().lists / 3, "{:?}", lane.bytes());
     assert!(lane.scrub(u64::MAX));
+}
+
+#[test]
+fn no_neighbour_in_a_long_list_is_missed_for_a_changed_bit() {
+    let mut store = lane_with([300].into_iter(), 0);
+    let lane = &mut store.lanes_mut()[0];
+    let flip = |lane: &mut Lane, bit: usize| {
+        let [.., positions] = lane.longs.get_mut(lane.heads[0].addresses[0]).memory();
+        positions[bit / 8] ^= 1 << (bit % 8);
+    };
+    for bit in 0..512 {
+        flip(lane, bit);
+        let is_right = || (0..300).all(|other| lane.find_tie(0, other) == Some(other as usize));
+        assert!(catch_unwind(AssertUnwindSafe(is_right)).unwrap_or(true), "bit {bit}");
+        flip(lane, bit);
+    }
 }

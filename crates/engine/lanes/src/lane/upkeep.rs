@@ -64,7 +64,7 @@ impl Lane {
     /// Gives memory back, if much is unused. It is to be called once in each superstep, and does a little each time,
     /// unless a quarter is unused. It moves blocks, but changes no slot and no position.
     pub fn tidy(&mut self) {
-        self.index.shrink_if_sparse(&self.heads);
+        self.index.shrink_if_sparse(super::ids(&self.heads));
         self.evacuate(EVACUATED_HEADS_MIN.max(self.heads.len() / EVACUATION_STEPS));
         // Each pass frees a share, and the bound is only a safeguard.
         for _ in 0..16 {
@@ -76,7 +76,7 @@ impl Lane {
 
     /// The same with all the work at once, as after an import.
     pub fn tidy_all(&mut self) {
-        self.index.shrink_if_sparse(&self.heads);
+        self.index.shrink_if_sparse(super::ids(&self.heads));
         (0..16).for_each(|_| self.evacuate(usize::MAX));
     }
 
