@@ -16,8 +16,6 @@ const MARGIN_WORDS: usize = 16;
 const SEGMENT_BYTES_MIN: usize = 1 << 10;
 /// Less waste than this is not worth a pass over the heads.
 const WASTE_BYTES_MIN: usize = 16 << 10;
-/// One word in this many may be wasted.
-const WORDS_PER_WASTED: usize = 12;
 
 pub(crate) struct Arena<T: Pod> {
     /// One that has gone back is empty, and its number is used again.
@@ -30,6 +28,8 @@ pub(crate) struct Arena<T: Pod> {
     free: Vec<Vec<Address>>,
     total_words: usize,
     live_words: usize,
+    /// What owners have given back since that was last asked.
+    given_words: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,6 +50,7 @@ impl<T: Pod> Arena<T> {
             free: Vec::new(),
             total_words: 0,
             live_words: 0,
+            given_words: 0,
         }
     }
 
@@ -90,6 +91,7 @@ impl<T: Pod> Arena<T> {
         let segment = Self::split(address).0;
         self.uses[segment].live_words -= words;
         self.live_words -= words;
+        self.given_words += words;
         if self.uses[segment].is_evacuated {
             return self.release_if_empty(segment);
         }
@@ -119,17 +121,18 @@ impl<T: Pod> Arena<T> {
         let new = self.take(words);
         self.copy(address, new, words);
         self.give(address, words);
+        self.given_words -= words;
         new
     }
 
-    /// Whether an evacuation is worth its work.
-    pub(crate) fn is_wasteful(&self) -> bool {
-        self.wasted_words() > self.live_words / WORDS_PER_WASTED + WASTE_BYTES_MIN / size_of::<T>()
+    /// Whether it wastes more than one word for so many that are in use.
+    pub(crate) fn is_wasteful(&self, words_per_wasted: usize) -> bool {
+        self.wasted_words() > self.live_words / words_per_wasted + WASTE_BYTES_MIN / size_of::<T>()
     }
 
-    /// Whether so much is wasted that the evacuation should not wait for later supersteps, which may never come.
-    pub(crate) fn is_very_wasteful(&self) -> bool {
-        self.wasted_words() > self.live_words / 3 + WASTE_BYTES_MIN / size_of::<T>()
+    /// How much has been given back since the last call.
+    pub(crate) fn take_given_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.given_words) * size_of::<T>()
     }
 
     /// Chooses the segments with most waste, until they have two thirds of it. Each is freed with its last block.

@@ -346,3 +346,18 @@ fn no_neighbour_in_a_long_list_is_missed_for_a_changed_bit() {
         flip(lane, bit);
     }
 }
+
+#[test]
+fn a_superstep_that_has_freed_nothing_moves_next_to_nothing() {
+    let mut store = lane_with(std::iter::repeat_n(20, 40_000), 0);
+    let lane = &mut store.lanes_mut()[0];
+    (0..40_000).step_by(5).for_each(|slot| lane.free(slot));
+    let (spare, mut moved_most) = (lane.bytes().spare, 0);
+    lane.tidy();
+    for _ in 0..600 {
+        let before = lane.heads().to_vec();
+        lane.tidy();
+        moved_most = moved_most.max(before.iter().zip(lane.heads()).filter(|(old, new)| old != new).count());
+    }
+    assert!((1..30).contains(&moved_most) && lane.bytes().spare < spare, "{moved_most}, {:?}", lane.bytes());
+}

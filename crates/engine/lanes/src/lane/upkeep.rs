@@ -7,9 +7,19 @@ use tidewater_model::Window;
 use super::Lane;
 use crate::ensure_parity;
 
-/// An evacuation is spread over so many supersteps, in each of which it takes a millisecond for some millions of slots.
-const EVACUATION_STEPS: usize = 128;
+/// An evacuation looks at no more than one head in so many in a superstep, or at the least number.
+const EVACUATION_STEPS_MIN: usize = 128;
 const EVACUATED_HEADS_MIN: usize = 1 << 12;
+/// It moves as many bytes as the superstep has given back, and so many more. A superstep that has little to do must not
+/// wait for it, since the first touch of a new segment can take a virtual machine many milliseconds.
+const EVACUATED_BYTES_MIN: usize = 1 << 12;
+/// For each byte that is wasted, so many are in use when an evacuation begins: after an import, in the ordinary course,
+/// and when it is done at once, since later supersteps may never come. The first leaves room before the second.
+const USED_PER_WASTED_AFTER_IMPORT: usize = 12;
+const USED_PER_WASTED: usize = 7;
+const USED_PER_WASTED_AT_ONCE: usize = 2;
+/// Each pass frees a share, so this is only a safeguard.
+const PASSES_MAX: usize = 16;
 
 /// What the memory of a lane is spent on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,22 +72,26 @@ impl Lane {
     }
 
     /// Gives memory back, if much is unused. It is to be called once in each superstep, and does a little each time,
-    /// unless a quarter is unused. It moves blocks, but changes no slot and no position.
+    /// unless a third is unused. It moves blocks, but changes no slot and no position.
     pub fn tidy(&mut self) {
-        self.index.shrink_if_sparse(super::ids(&self.heads));
-        self.evacuate(EVACUATED_HEADS_MIN.max(self.heads.len() / EVACUATION_STEPS));
-        // Each pass frees a share, and the bound is only a safeguard.
-        for _ in 0..16 {
-            if self.lists.is_very_wasteful() || self.activities.is_very_wasteful() {
-                self.evacuate(usize::MAX);
-            }
-        }
+        let bytes_max = EVACUATED_BYTES_MIN + self.lists.take_given_bytes() + self.activities.take_given_bytes();
+        self.evacuate(USED_PER_WASTED, EVACUATED_HEADS_MIN.max(self.heads.len() / EVACUATION_STEPS_MIN), bytes_max);
+        self.evacuate_until(USED_PER_WASTED_AT_ONCE);
     }
 
     /// The same with all the work at once, as after an import.
     pub fn tidy_all(&mut self) {
+        self.evacuate(USED_PER_WASTED_AFTER_IMPORT, usize::MAX, usize::MAX);
+        self.evacuate_until(USED_PER_WASTED_AFTER_IMPORT);
+    }
+
+    fn evacuate_until(&mut self, used_per_wasted: usize) {
         self.index.shrink_if_sparse(super::ids(&self.heads));
-        (0..16).for_each(|_| self.evacuate(usize::MAX));
+        for _ in 0..PASSES_MAX {
+            if self.lists.is_wasteful(used_per_wasted) || self.activities.is_wasteful(used_per_wasted) {
+                self.evacuate(used_per_wasted, usize::MAX, usize::MAX);
+            }
+        }
     }
 
     /// Checks the next slots, until it has read about so many heads and ties. Panics if anything has changed in memory.
@@ -116,8 +130,12 @@ impl Lane {
     }
 
     /// Goes on with an evacuation, or begins one if that is worth it.
-    fn evacuate(&mut self, heads_max: usize) {
-        let start = match (self.evacuated, self.lists.is_wasteful(), self.activities.is_wasteful()) {
+    fn evacuate(&mut self, used_per_wasted: usize, heads_max: usize, mut bytes_max: usize) {
+        let start = match (
+            self.evacuated,
+            self.lists.is_wasteful(used_per_wasted),
+            self.activities.is_wasteful(used_per_wasted),
+        ) {
             (Some(start), ..) => start,
             (None, false, false) => return,
             (None, of_lists, of_activities) => {
@@ -128,6 +146,10 @@ impl Lane {
         };
         let end = self.heads.len().min(start.saturating_add(heads_max));
         for local in start..end {
+            if bytes_max == 0 {
+                self.evacuated = Some(local);
+                return;
+            }
             if let Some(ahead) = self.heads.get(local + 32) {
                 if Self::list_words(ahead).is_some() && self.lists.is_evacuated(ahead.addresses[0]) {
                     self.fetch_ties(self.slot(local + 32));
@@ -140,11 +162,13 @@ impl Lane {
             if let Some(words) = Self::list_words(&head).filter(|_| self.lists.is_evacuated(head.addresses[0])) {
                 let address = self.lists.relocate(head.check().addresses[0], words);
                 self.edit_head(slot, |head| head.addresses[0] = address);
+                bytes_max = bytes_max.saturating_sub(words * size_of::<u32>());
             }
             if head.has_stored() && self.activities.is_evacuated(head.addresses[1]) {
                 let words = super::activities::block_words(head.stored_bytes as usize);
                 let address = self.activities.relocate(head.check().addresses[1], words);
                 self.edit_head(slot, |head| head.addresses[1] = address);
+                bytes_max = bytes_max.saturating_sub(words * size_of::<u64>());
             }
         }
         self.evacuated = (end < self.heads.len()).then_some(end);

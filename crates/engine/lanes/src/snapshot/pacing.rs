@@ -14,10 +14,10 @@ use crate::Store;
 /// One serving takes a few tenths of a millisecond.
 const SERVING_WORK: usize = 1 << 15;
 const TIME_PER_SERVING: u32 = 10;
-/// What readers have not used is kept for them, up to this much. It is the longest that they delay a superstep at once.
+/// What readers have not used is kept for them, up to this much. They get it while a superstep waits for others.
 const ALLOWANCE_MAX: Duration = Duration::from_millis(8);
-/// A simulated clock stands still meanwhile, so the servings are counted too.
-const SERVINGS_MAX: usize = 64;
+/// If it never does, they delay it for a few servings at a time.
+const SERVINGS_MAX: usize = 3;
 
 pub(super) struct Pace {
     runtime: Arc<dyn Runtime>,
@@ -31,12 +31,17 @@ impl Store {
         self.snapshots.pace = Some(Pace { runtime: Arc::clone(runtime), served_until: Mutex::new(runtime.now()) });
     }
 
-    /// Gives readers their share of the time since they last had it. Returns how long it is until they have more.
-    pub fn serve_share(&self) -> Duration {
+    /// Gives readers a millisecond or so, unless they have had their share of the time.
+    pub fn serve_share(&self) {
+        self.serve_if_due(SERVINGS_MAX);
+    }
+
+    /// Returns how long it is until they are due again.
+    fn serve_if_due(&self, servings_max: usize) -> Duration {
         let Some(Pace { runtime, served_until }) = &self.snapshots.pace else { return Duration::ZERO };
         let (mut served_until, mut now) = (served_until.lock(), runtime.now());
         *served_until = now.saturating_sub(ALLOWANCE_MAX * TIME_PER_SERVING).max(*served_until);
-        for _ in 0..SERVINGS_MAX {
+        for _ in 0..servings_max {
             if *served_until > now {
                 break;
             }
@@ -55,14 +60,14 @@ impl Store {
         let Some(Pace { runtime, .. }) = &self.snapshots.pace else { return std::future::pending().await };
         loop {
             self.snapshots.wait_until(|queue| !queue.jobs.is_empty()).await;
-            match self.serve_share() {
+            match self.serve_if_due(1) {
                 Duration::ZERO => give_way().await,
                 rest => runtime.sleep(rest).await,
             }
         }
     }
 
-    /// Does that until a future completes.
+    /// Does that until a future completes. They get one serving first, so that a worker which never waits serves too.
     pub async fn serving<T>(&self, future: impl Future<Output = T>) -> T {
         race(self.serve_shares().map(|never| match never {}), future).await
     }
