@@ -173,4 +173,4 @@ Whoever removes the witnesses must find each of them a new guard.
 - A virtual machine that is put back with its memory is found out only by a peer that has heard its later self.
 - An old machine that reboots takes its seat back from its replacement. That loses nothing.
 - The scrubber reads through the system's cache, so it finds damage only in what has left that.
-- Records are not compressed, and nothing here has run on several machines.
+- Nothing here has run on several machines. Records are compressed [above it](hosting-the-log.md#compression), so `SeatReader` and `admit` see them so.

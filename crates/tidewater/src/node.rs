@@ -13,7 +13,7 @@ use tidewater_host::{Address, Host, Lanes, Log, LogError, LogName, MemoryWitness
 use tidewater_protocol::site::Site;
 use tidewater_quorum::Client;
 use tidewater_settings::{Endpoint, Security, Settings, required};
-use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
+use tidewater_storage::{CompressedLog, LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -51,7 +51,11 @@ fn open_host(settings: &Settings, disk: Option<&Path>, lanes: Lanes, seat: Optio
         // With connections of its own, no heartbeat and no control record waits behind updates.
         let (seats, network) = (settings.cluster.seats()?, Arc::new(TcpNetwork::new(identity(settings)?)));
         let client = Client::new(label.as_str(), seats, name, Arc::clone(&runtime), network, getrandom::u64()?);
-        Ok(Arc::new(seat.into_iter().fold(client, Client::preferring)))
+        let client = Arc::new(seat.into_iter().fold(client, Client::preferring));
+        Ok(match name {
+            LogName::Updates => Arc::new(CompressedLog::new(client, settings.compresses_log())),
+            LogName::Control => client,
+        })
     };
     Ok(Host {
         network: Arc::new(TcpNetwork::new(identity(settings)?)),

@@ -3,6 +3,7 @@
 //! Everything here takes a tokio [`Handle`] and does its waiting there or on threads of its own, so the futures may be
 //! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
 
+mod compressed;
 mod disk;
 mod folder;
 pub mod kafka;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use tidewater_host::{Log, LogError};
 use tokio::runtime::Handle;
 
+pub use compressed::CompressedLog;
 pub use disk::FolderDisk;
 pub use folder::{FolderLog, FolderWitnessDisk};
 pub use kafka::KafkaSpec;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
-use tidewater_command::fatal::fatal;
+use tidewater_command::fatal::{Fatal, fatal};
 use tidewater_compute::Catalog;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, DateSettings, FAILURE_TIMEOUT_MIN};
 use tidewater_host::{Address, Host, Watched, race};
@@ -140,8 +140,9 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         if log_only {
             return std::future::pending().await;
         }
-        let Err(error) = coordinate(coordinator, &settings, &host, &service).await;
-        if seat.is_none() || end_on_failure {
+        let keeps_seat = seat.is_some() && !end_on_failure;
+        let Err(error) = coordinate(coordinator, &settings, &host, &service, keeps_seat).await;
+        if !keeps_seat {
             return error;
         }
         // The others may need this seat for every write, and so may whoever mends the cause.
@@ -183,15 +184,25 @@ async fn coordinate(
     settings: &Settings,
     host: &Host,
     port: &DiskService,
+    keeps_seat: bool,
 ) -> Result<Infallible> {
     // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
     node::await_log(settings).await?;
     port.pass_others_to(Some(coordinator.service()));
-    let control = Control::connect(host).await?;
-    node::ensure_own_topics(settings, &control).await?;
     let site = node::site(settings)?;
-    site::settle(&site, &control).await.map_err(node::site_failure)?;
-    drop(control);
+    let settle = async || {
+        let control = Control::connect(host).await?;
+        node::ensure_own_topics(settings, &control).await?;
+        site::settle(&site, &control).await.map_err(node::site_failure)
+    };
+    while let Err(error) = settle().await {
+        // Any other process would end, and be started again.
+        if error.is::<Fatal>() || !keeps_seat {
+            return Err(error);
+        }
+        tracing::warn!("trying again: {error:#}");
+        tokio::time::sleep(node::REMINDER_INTERVAL).await;
+    }
     coordinator.at_site(site).run().await.map_err(fatal)
 }
 

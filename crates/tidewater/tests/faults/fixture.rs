@@ -152,10 +152,14 @@ impl Fixture {
         self.cluster.node(name)
     }
 
-    /// The names of the nodes that have a role. On the replicated log, coordinators have those of Kafka's nodes.
+    /// The names of the nodes that have a role. On the replicated log, coordinators stand for Kafka's nodes: the first
+    /// for the first broker, and the last for the first controller.
     pub fn named(&self, role: &str) -> Vec<String> {
-        let role = if is_log_replicated() && ["broker", "controller"].contains(&role) { "coordinator" } else { role };
-        self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect()
+        match role {
+            "broker" if is_log_replicated() => self.named("coordinator"),
+            "controller" if is_log_replicated() => self.named("coordinator").into_iter().rev().take(3).collect(),
+            _ => self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect(),
+        }
     }
 
     /// Ends a node in some way, and waits for its next process.

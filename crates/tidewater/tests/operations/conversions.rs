@@ -56,6 +56,9 @@ async fn a_local_log_becomes_three_seats_and_then_five_though_each_conversion_is
     extend_and_check(&client, 3).await;
     assert_eq!(cluster.coordinators().len(), 5);
     assert!(cluster.dir().join("data/log/updates").is_dir());
+    cluster.crash();
+    cluster.resume(&[&REPLICATED[..], &["--coordinators=3"]].concat());
+    extend_and_check(&client, 4).await;
 }
 
 #[tokio::test]

@@ -33,13 +33,14 @@ impl Machine {
 
     /// No checkpoint has the later writes, so only the logs and the witness can.
     fn start(&self, log: &str) -> [Process; 3] {
-        ["coordinator --dir=disk/witness --checkpoint-interval=1h", "gateway", "worker --dir=disk/worker"]
-            .map(|arguments| self.run(arguments, log))
+        let seat = if log == "replicated" { " --advertise=localhost" } else { "" };
+        let coordinator = format!("coordinator --dir=disk/witness --checkpoint-interval=1h{seat}");
+        [&coordinator, "gateway", "worker --dir=disk/worker"].map(|arguments| self.run(arguments, log))
     }
 
     /// Cuts the power as soon as the last batch is acknowledged.
-    async fn write_until_the_cut(&self) {
-        let nodes = self.start("disk/log");
+    async fn write_until_the_cut(&self, log: &str) {
+        let nodes = self.start(log);
         extend_and_check(&self.0.client(), 0).await;
         for number in 1..BATCHES {
             write(&self.0.client(), number).await;
@@ -69,15 +70,24 @@ impl Machine {
 #[tokio::test]
 async fn every_acknowledged_write_outlasts_a_power_cut() {
     let machine = Machine::new();
-    machine.write_until_the_cut().await;
+    machine.write_until_the_cut("disk/log").await;
     let _nodes = machine.start("disk/log");
+    extend_and_check(&machine.0.client(), BATCHES).await;
+}
+
+/// It has one seat, so that no other can make up for a sync that is missing.
+#[tokio::test]
+async fn every_write_that_a_replicated_log_has_acknowledged_outlasts_a_power_cut() {
+    let machine = Machine::new();
+    machine.write_until_the_cut("replicated").await;
+    let _nodes = machine.start("replicated");
     extend_and_check(&machine.0.client(), BATCHES).await;
 }
 
 #[tokio::test]
 async fn a_witness_has_every_acknowledged_write_after_a_power_cut_that_the_logs_do_not_outlast() {
     let machine = Machine::new();
-    machine.write_until_the_cut().await;
+    machine.write_until_the_cut("disk/log").await;
     fs::remove_dir_all(machine.path("disk/log")).unwrap();
     let mut rebuild = machine.run("rebuild --witness=disk/witness --into=disk/rebuilt", "disk/log");
     assert!(rebuild.wait().success());

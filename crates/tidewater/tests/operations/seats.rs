@@ -57,9 +57,9 @@ impl Machines {
         numbers.iter().map(|&number| self.start(number, &arguments)).collect()
     }
 
-    /// The first machine's worker and gateway.
+    /// The first machine's worker and gateway, which compresses as one would that was not on loopback.
     fn others(&self, flags: &[&str]) -> [Process; 2] {
-        ["worker", "gateway"].map(|role| self.start(0, &[&[role], flags].concat()))
+        [&["worker"][..], &["gateway", "--compress-log=true"]].map(|role| self.start(0, &[role, flags].concat()))
     }
 
     fn url(&self) -> String {

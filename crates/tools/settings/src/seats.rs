@@ -4,10 +4,19 @@ use anyhow::{Result, anyhow, ensure};
 use tidewater_command::fatal::fatal;
 use tidewater_host::Address;
 
-use crate::{Cluster, required};
+use crate::{Cluster, Settings, required};
 
 /// With so many seats a write is acknowledged on three disks, and any two may be away.
 pub const SEATS_FOR_THREE_COPIES: usize = 5;
+
+impl Settings {
+    /// Whether a gateway compresses what it appends to a replicated log. On one machine there is no link to spare, and
+    /// the readers' CPU is the workers' own, so it is off there unless the disk is short. See journal/hosting-the-log.md.
+    pub fn compresses_log(&self) -> bool {
+        let is_spread = self.cluster.coordinators.iter().flatten().any(|it| !it.is_loopback());
+        self.gateway.compress_log.unwrap_or(is_spread)
+    }
+}
 
 impl Cluster {
     /// The address of each seat. A seat's number is its coordinator's place in the list.

@@ -322,6 +322,10 @@ pub struct Gateway {
     /// the workers until there are more [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_HAVE_COMMUNITIES", value_name = "BOOL")]
     pub imports_have_communities: Option<bool>,
+    /// Compress what goes into a replicated log. That saves two fifths of its disks and links, and costs every reader
+    /// some CPU [default: true, unless all coordinators are on loopback]
+    #[arg(long, env = "TIDEWATER_COMPRESS_LOG", value_name = "BOOL")]
+    pub compress_log: Option<bool>,
     /// Has no effect
     #[arg(long, env = "TIDEWATER_POLL_FOR_FLOOR", value_name = "BOOL", hide = true)]
     pub poll_for_floor: Option<bool>,
