@@ -857,6 +857,15 @@ fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
 }
 
 #[test]
+fn the_scenarios_that_lean_most_on_a_log_pass_on_the_replicated_one() {
+    use Scenario::*;
+    for scenario in [Calm, StrandedLeader, MuteGateway, CommonFloor, HiddenFloor, CutOffZone, FullLogs, ShortRollback] {
+        passes_with(LogKind::Replicated, scenario, 1, &[]);
+    }
+}
+
+#[test]
+#[ignore = "it takes five minutes"]
 fn every_scenario_passes_on_the_replicated_log() {
     Scenario::value_variants().iter().for_each(|&scenario| passes_with(LogKind::Replicated, scenario, 1, &[]));
 }

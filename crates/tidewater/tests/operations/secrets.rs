@@ -108,7 +108,11 @@ fn the_samples_reach_kafka_by_a_login_and_keep_their_secrets_private() {
         include_str!("../../../../deploy/tidewater.toml"),
         include_str!("../../../../deploy/kubernetes/tidewater.toml"),
     ] {
-        assert!(sample.lines().any(|line| line.starts_with("log = ") && line.contains("?properties=")));
+        let on_kafka = Vec::from_iter(sample.lines().filter(|line| line.contains("log = \"kafka://")));
+        assert!(!on_kafka.is_empty() && on_kafka.iter().all(|line| line.contains("?properties=")), "{on_kafka:?}");
+        // The only other log that a sample may have is reached under the nodes' own mutual TLS.
+        let has = |start: &str| sample.lines().any(|line| line.starts_with(start));
+        assert!(has("log = \"kafka://") || (has("log = \"replicated\"") && has("node_certificate = ")));
     }
     let steps = include_str!("../../../../deploy/README.md").lines().filter(|line| line.starts_with("    "));
     let copies = Vec::from_iter(steps.filter(|line| line.contains("/etc/tidewater/environment")));
