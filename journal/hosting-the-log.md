@@ -65,7 +65,7 @@ Records of the benchmark at 200,000 updates a second, compressed one by one, on 
 | zstd, level 3 | 0.64 | 0.52 | 8.2 | 2.7 |
 
 Ten times longer records leave 0.60 and 0.51. It is a wrapper around `Log`, so the records' format, the witnesses' checksums and backups do not change.
-COMPRESSION_AB
+It is on unless all coordinators are on loopback, where there is no link to spare and every reader's CPU is the workers' own.
 
 ## The simulator
 
@@ -75,7 +75,8 @@ the old checks work unchanged. About 35 scenarios falsify a log to test the witn
 from that moment.
 
 Storms also kill, freeze and cut off voters, cut their power, fill their disks, and give one at a time an empty, old or damaged disk.
-SIM_RESULTS
+All 164 scenarios passed one seed, and the first 131 three more. Sixty storms had 549 faults in the voters, of which 183 were bad disks, and no
+witness objected. A run takes about 1.6 s of a core, so CI has those storms and eight scenarios.
 
 Two scenarios failed at first. In `cut-off-zone`, a gateway that reached no seat waited out each probe, and stayed ready too long. The
 client now fails a question once no seat has answered. In `hidden-floor`, a node whose appends are refused could still prove the log's end,
@@ -83,8 +84,6 @@ rightly, since that takes no append. The fault now refuses both.
 
 ## Real processes
 
-REAL_RESULTS
-
-## Speed
-
-SPEED_RESULTS
+With `TIDEWATER_TEST_LOG=replicated`, the old fault tests run on five seats. One cannot pass, and shows a real change:
+`scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery` freezes every coordinator, and that now stops the log too, so a read
+without `min_superstep` cannot learn its floor. The tests of partitions lay out Kafka's machines themselves, and have not been ported.
