@@ -1,7 +1,7 @@
 //! What is kept up to date beside one lane of the store.
 
-use tidewater_lanes::{Counts, EntryBuffer, Lane, NoteCounts, Sign, Slot};
-use tidewater_model::{MarkNote, Rank, Window};
+use tidewater_lanes::{Counts, EntryBuffer, Lane, NoteCounts, Sign, Slot, Store};
+use tidewater_model::{MarkNote, Rank};
 
 use super::wheel::{RecentEnds, Wheel};
 
@@ -39,13 +39,13 @@ pub(in crate::lanes) struct Ledger {
 }
 
 impl Ledger {
-    pub(super) fn new(rank: Rank, window: Option<Window>) -> Self {
+    pub(super) fn new(store: &Store) -> Self {
         Self {
-            rank,
+            rank: store.rank(),
             counts: Counts::default(),
             marks: 0,
             notes: NoteCounts::default(),
-            wheel: window.map(Wheel::new),
+            wheel: store.window().map(|window| Wheel::new(window, store.layout())),
             recent_ends: RecentEnds::default(),
             due: Vec::new(),
             reshaped: Vec::new(),

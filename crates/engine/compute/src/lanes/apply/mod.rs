@@ -315,7 +315,7 @@ impl Shard {
 
 /// The ledger of one lane as it is.
 fn count(store: &Store, number: usize) -> Ledger {
-    let (lane, mut ledger) = (&store.lanes()[number], Ledger::new(store.rank(), store.window()));
+    let (lane, mut ledger) = (&store.lanes()[number], Ledger::new(store));
     for [far, near, now] in in_stages(&Vec::from_iter(lane.owned())) {
         far.inspect(|&&slot| lane.fetch_ties(slot));
         near.inspect(|&&slot| super::moves::fetch_neighbours(store, slot));
