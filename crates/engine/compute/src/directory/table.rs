@@ -163,8 +163,8 @@ mod tests {
     fn it_agrees_with_a_plain_map_as_it_grows_and_shrinks() {
         let (mut table, mut plain) = (PlaceTable::new(3), BTreeMap::new());
         for step in 0..40_000 {
-            let (id, is_growing) = (mix(step) % 2_000, step / 10_000 % 2 == 0);
-            let place = (is_growing == (mix(!step) % 8 > 0)).then(|| Place::new(step as usize % 5, step % 7 == 0));
+            let (id, is_growing) = (mix(step) % 2_000, step % 20_000 < 10_000);
+            let place = (is_growing == (mix(!step) % 8 < 7)).then(|| Place::new(step as usize % 5, step % 7 < 2));
             let old = plain.remove(&id);
             plain.extend(place.map(|place| (id, place)));
             assert_eq!((table.set(id, place), table.get(id)), (old, place));
