@@ -25,16 +25,30 @@ pub(crate) fn ahead<T>(items: impl Iterator<Item = T> + Clone) -> impl Iterator<
     })
 }
 
-/// The same where an item takes two fetches, the second of which reads what the first has brought. Each step has the
-/// items for the first and the second, and the one whose turn it is.
+/// Walks a list in stages, each `distance` items behind the one before, so that every stage but the last can ask for the
+/// memory that the next will read. A stage has `None` while it is before the list or beyond it.
+#[inline(always)]
+pub(crate) fn staged<T, const STAGES: usize>(
+    items: &[T],
+    distance: usize,
+) -> impl Iterator<Item = [Option<&T>; STAGES]> {
+    let distance = distance.min(items.len());
+    (0..items.len() + (STAGES - 1) * distance).map(
+        #[inline(always)]
+        move |front| {
+            let mut stages = [None; STAGES];
+            for (behind, stage) in stages.iter_mut().enumerate() {
+                *stage = items.get(front.wrapping_sub(behind * distance));
+            }
+            stages
+        },
+    )
+}
+
+/// The usual [stages](staged): a slot's head, then a block that the head names, and then the work.
 #[inline(always)]
 pub(crate) fn in_stages<T>(items: &[T]) -> impl Iterator<Item = [Option<&T>; 3]> {
-    const STRIDE: usize = 8;
-    let steps = 0..if items.is_empty() { 0 } else { items.len() + 2 * STRIDE };
-    steps.map(
-        #[inline(always)]
-        |front| [items.get(front), items.get(front.wrapping_sub(STRIDE)), items.get(front.wrapping_sub(2 * STRIDE))],
-    )
+    staged(items, 8)
 }
 
 /// Frees a post that has been read, if it is large.

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 pub use tidewater_graph::Slot;
+use tidewater_host::Lanes;
 use tidewater_model::{Rank, VertexId};
 
 /// One worker's partition, as a policy sees it.
-pub trait LocalGraph {
+pub trait LocalGraph: Sync {
     /// Every slot is below this.
     fn slot_count(&self) -> Slot;
     /// Who owns the vertex in a slot; `None` if the slot is empty.
@@ -140,6 +141,9 @@ pub struct Request {
 /// assert_eq!(receiver.grant(&[offers[0].request], step), [true]);
 /// ```
 pub trait Policy<Graph: LocalGraph>: Send {
+    /// Called once, with the lanes that it may share its work among.
+    fn use_lanes(&mut self, _lanes: &Lanes) {}
+
     /// Called in every superstep, with the owned vertices whose edges changed or whose neighbours moved.
     fn notice(&mut self, _graph: &Graph, _changed: &[Slot]) {}
 

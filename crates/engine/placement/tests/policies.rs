@@ -206,9 +206,10 @@ fn people_who_move_town_are_followed_unless_frozen() {
     let before = small_towns();
     // One in fifty changes places with someone a few towns away.
     let moved = |id: VertexId| if id.is_multiple_of(50) { (id + 1_400) % 20_000 } else { id };
-    let cut_after = |strategy| {
+    let cut_after = |strategy, lanes| {
         let mut cluster = Cluster::new(strategy, 8, 1, &before);
         settle(&mut cluster);
+        cluster.use_lanes(lanes);
         let (moves, steps, supersteps) = (cluster.moves, cluster.steps, cluster.supersteps);
         for mover in (0..20_000).step_by(50) {
             for &(src, dst) in before.iter().filter(|&&(src, dst)| src == mover || dst == mover) {
@@ -221,7 +222,8 @@ fn people_who_move_town_are_followed_unless_frozen() {
         assert!((cluster.steps - steps) * 5 < cluster.supersteps - supersteps, "steps must be rare");
         cluster.cut()
     };
-    let (adaptive, frozen) = (cut_after(Strategy::Adaptive), cut_after(Strategy::Frozen));
+    let adaptive = cut_after(Strategy::Adaptive, 1).max(cut_after(Strategy::Adaptive, 3));
+    let frozen = cut_after(Strategy::Frozen, 1);
     assert!(adaptive < 0.065 && frozen > 0.075, "{adaptive} and {frozen}");
 }
 

@@ -81,10 +81,12 @@ impl CoreMaker {
         narrow: fn(Box<dyn AnyPolicy>) -> Box<dyn Policy<G>>,
     ) -> Box<dyn Policy<G>> {
         let (rank, epoch) = (peers.rank(), peers.epoch());
-        match &self.policy {
+        let mut policy = match &self.policy {
             Some(make) => narrow(make(rank, epoch.nonce)),
             None => epoch.settings.placement.policy(rank, epoch.nonce),
-        }
+        };
+        policy.use_lanes(peers.lanes());
+        policy
     }
 }
 

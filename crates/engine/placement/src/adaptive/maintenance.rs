@@ -3,6 +3,7 @@
 //! A vertex whose edges have changed is looked at in the same superstep. If it has come to belong clearly
 //! elsewhere it is *misplaced*, and is offered in the next step.
 
+use tidewater_host::Lanes;
 use tidewater_model::Rank;
 
 use super::cost_model::CostModel;
@@ -13,7 +14,7 @@ use crate::{LocalGraph, Offer, Request, Slot};
 
 /// One change hardly shifts a vertex of more load than this, so it is looked at only after some changes, at random.
 const ALWAYS_CHECKED_LOAD_MAX: u64 = 32;
-/// The most edges that maintenance looks at in one superstep,
+/// The most edges that maintenance looks at in one superstep on each lane,
 const WORK_MAX: u64 = 500_000;
 /// and in one step, where nothing is prefetched.
 const STEP_WORK_MAX: u64 = 50_000;
@@ -36,22 +37,28 @@ impl Maintenance {
         self.misplaced.len()
     }
 
-    pub(super) fn notice(&mut self, graph: &impl LocalGraph, costs: &CostModel, changed: &[Slot], rng: &mut Rng) {
+    pub(super) fn notice(
+        &mut self,
+        (graph, lanes): (&impl LocalGraph, &Lanes),
+        costs: &CostModel,
+        changed: &[Slot],
+        rng: &mut Rng,
+    ) {
         changed.iter().for_each(|&slot| self.changed.push(slot));
+        let mut forks = Vec::from_iter((1..lanes.count()).map(|_| Rng::new(rng.next_u64())));
         let mut work = 0;
-        while work < WORK_MAX && self.has_backlog() {
-            let batch = Vec::from_iter(std::iter::from_fn(|| self.changed.pop()).take(BATCH_VERTICES));
-            for slot in graph.prefetching(&batch) {
-                work += 1;
-                let Some(load) = movable_load(graph, costs.rank(), slot) else { continue };
-                if load > ALWAYS_CHECKED_LOAD_MAX && rng.below(load as usize) as u64 >= ALWAYS_CHECKED_LOAD_MAX {
-                    continue;
-                }
-                work += load;
-                self.edges_to.count_edges(graph, slot, costs.workers());
-                if costs.best_move(load, &self.edges_to, 0).is_some_and(|proposal| costs.is_worthwhile(proposal)) {
-                    self.misplaced.push(slot);
-                }
+        while work < WORK_MAX * lanes.count() as u64 && self.has_backlog() {
+            let batch = Vec::from_iter(std::iter::from_fn(|| self.changed.pop()).take(BATCH_VERTICES * lanes.count()));
+            let found = lanes.map(std::iter::once(&mut *rng).chain(&mut forks), |lane, rng| {
+                // The lanes' generators lie side by side, and so share lines of the cache.
+                let mut own = rng.clone();
+                let found = find_misplaced(graph, costs, &batch[lanes.share(lane, batch.len())], &mut own);
+                *rng = own;
+                found
+            });
+            for (misplaced, its_work) in found {
+                misplaced.into_iter().for_each(|slot| self.misplaced.push(slot));
+                work += its_work;
             }
         }
     }
@@ -86,6 +93,24 @@ impl Maintenance {
         }
         offers
     }
+}
+
+/// Also returns how many vertices and edges it has looked at.
+fn find_misplaced(graph: &impl LocalGraph, costs: &CostModel, slots: &[Slot], rng: &mut Rng) -> (Vec<Slot>, u64) {
+    let (mut misplaced, mut work, mut edges_to) = (Vec::new(), 0, RatingMap::default());
+    for slot in graph.prefetching(slots) {
+        work += 1;
+        let Some(load) = movable_load(graph, costs.rank(), slot) else { continue };
+        if load > ALWAYS_CHECKED_LOAD_MAX && rng.below(load as usize) as u64 >= ALWAYS_CHECKED_LOAD_MAX {
+            continue;
+        }
+        work += load;
+        edges_to.count_edges(graph, slot, costs.workers());
+        if costs.best_move(load, &edges_to, 0).is_some_and(|proposal| costs.is_worthwhile(proposal)) {
+            misplaced.push(slot);
+        }
+    }
+    (misplaced, work)
 }
 
 fn movable_load(graph: &impl LocalGraph, rank: Rank, slot: Slot) -> Option<u64> {

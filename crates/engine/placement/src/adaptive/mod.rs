@@ -19,6 +19,7 @@ mod plan;
 mod progress;
 mod resumable;
 
+use tidewater_host::Lanes;
 use tidewater_model::Rank;
 
 use self::controller::{Controller, Stage};
@@ -52,6 +53,7 @@ pub(crate) struct Adaptive {
     controller: Controller,
     pass: Pass,
     maintenance: Maintenance,
+    lanes: Lanes,
     /// The costs by which maintenance judges the next superstep's changes; none while building, which looks at
     /// everything.
     maintenance_costs: Option<CostModel>,
@@ -65,6 +67,7 @@ impl Adaptive {
             controller: Controller::new(mode),
             pass: Pass::default(),
             maintenance: Maintenance::default(),
+            lanes: Lanes::in_turn(1),
             maintenance_costs: None,
         }
     }
@@ -79,9 +82,13 @@ fn scaled(work: u64, step: MigrationStep<'_>) -> u64 {
 }
 
 impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
+    fn use_lanes(&mut self, lanes: &Lanes) {
+        self.lanes = lanes.clone();
+    }
+
     fn notice(&mut self, graph: &Graph, changed: &[Slot]) {
         if let Some(costs) = &self.maintenance_costs {
-            self.maintenance.notice(graph, costs, changed, &mut self.rng);
+            self.maintenance.notice((graph, &self.lanes), costs, changed, &mut self.rng);
         }
     }
 

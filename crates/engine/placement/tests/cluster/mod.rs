@@ -244,6 +244,11 @@ impl Cluster {
         }
     }
 
+    /// Has each of the present policies share its work among so many lanes.
+    pub fn use_lanes(&mut self, count: usize) {
+        self.policies.iter_mut().for_each(|policy| policy.use_lanes(&tidewater_host::Lanes::shuffled(count, 1)));
+    }
+
     /// One superstep, and the step after it if the policies want one. Returns whether they did.
     pub fn superstep(&mut self) -> bool {
         self.supersteps += 1;

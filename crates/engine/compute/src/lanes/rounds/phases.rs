@@ -12,6 +12,7 @@ use tidewater_protocol::containment;
 use tidewater_protocol::error::EpochError;
 
 use crate::exchange::{Channel, Inbox};
+pub(in crate::lanes) use crate::sorting::staged;
 
 /// A phase with fewer items takes less time than waking threads for it would.
 const SHARED_ITEMS_MIN: usize = 48;
@@ -56,26 +57,6 @@ impl CheckedHeads for Lane {
     fn place(&self, slot: Slot) -> Place {
         self.head(slot).check().place()
     }
-}
-
-/// Walks a list in stages, each `distance` items behind the one before, so that every stage but the last can ask for the
-/// memory that the next will read. A stage has `None` while it is before the list or beyond it.
-#[inline(always)]
-pub(in crate::lanes) fn staged<T, const STAGES: usize>(
-    items: &[T],
-    distance: usize,
-) -> impl Iterator<Item = [Option<&T>; STAGES]> {
-    let distance = distance.min(items.len());
-    (0..items.len() + (STAGES - 1) * distance).map(
-        #[inline(always)]
-        move |front| {
-            let mut stages = [None; STAGES];
-            for (behind, stage) in stages.iter_mut().enumerate() {
-                *stage = items.get(front.wrapping_sub(behind * distance));
-            }
-            stages
-        },
-    )
 }
 
 /// A lane's mail as one list.
