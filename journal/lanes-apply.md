@@ -56,7 +56,10 @@ Without fields, at 1M subscribers on 4 workers and one thread, applying took 1.6
 With few large workers, the plan for an import ran on one thread of each. The partitioner was already written for many peers, so each lane is now a peer of its own, and only the number of parts stays that of the workers.
 On 4 workers with 8 threads, the plan took 0.40 µs an edge by the clock and 1.40 of CPU, against 0.95 on one thread. The first worker's cut was 15.4%, against 16.0%.
 
+The adaptive policy's look at the vertices that a superstep has changed is shared among the lanes too, each with the budget that a whole worker had. Otherwise a few large workers would have kept up with a fifth of the changes that many small ones do. Its passes and offers still run on one thread.
+
 ## What failed
 
 - **The first timing wheel had at most 4,096 lists in all,** and a vertex that left searched its own. With a window of ten minutes and 4M subscribers that was 46,000 entries for each. A reader of the code found it; no test had a large lane. Pages of 2^18 slots now keep a list at about a hundred.
+- **A whole wave passed from lane to lane at once.** That took about 190 bytes a row, where gateways charge an import 128. Waves are now applied in slices of 8,192 updates a lane.
 - **Several chunks of an import in one wave** would have let lanes unpack them side by side. Gateways admit an import by the memory of one chunk for each worker, so a worker unpacks its next three in the background instead, and only if it has room.

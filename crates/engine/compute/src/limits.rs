@@ -119,6 +119,9 @@ pub(crate) mod directory {
 pub(crate) mod shard {
     /// So many changes or arriving vertices take a few MiB at most, and a hundred times as long as a look at the memory.
     pub(crate) const STEPS_BETWEEN_CHECKS: usize = 4096;
+    /// An update takes five times its own size as it passes from lane to lane, so a large wave is applied in slices. The
+    /// tests' waves are small, and so are their slices.
+    pub(crate) const SLICE_UPDATES_PER_LANE: usize = if cfg!(test) { 32 } else { 1 << 13 };
 }
 
 pub(crate) mod shard_staging {

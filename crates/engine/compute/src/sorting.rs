@@ -1,5 +1,7 @@
 //! Getting what a worker has received to the lanes that it concerns, and going through it ahead of the cache.
 
+use std::ops::Range;
+
 use bytemuck::Pod;
 use tidewater_host::{Lanes, Post};
 use tidewater_model::format::FormatError;
@@ -49,6 +51,16 @@ pub(crate) fn staged<T, const STAGES: usize>(
 #[inline(always)]
 pub(crate) fn in_stages<T>(items: &[T]) -> impl Iterator<Item = [Option<&T>; 3]> {
     staged(items, 8)
+}
+
+/// The parts of some messages that lie within a range, if their items are counted through.
+pub(crate) fn runs_within<'a, T>(messages: &[&'a [T]], range: Range<usize>) -> impl Iterator<Item = &'a [T]> {
+    let mut passed = 0;
+    messages.iter().map(move |&message| {
+        let first = passed;
+        passed += message.len();
+        &message[range.start.clamp(first, passed) - first..range.end.clamp(first, passed) - first]
+    })
 }
 
 /// Frees a post that has been read, if it is large.

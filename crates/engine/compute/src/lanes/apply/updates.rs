@@ -3,7 +3,7 @@
 //! An update's ends are mostly in two lanes, and each needs the other's slot. So the lanes first split the updates into
 //! [`End`]s, then each finds the slots of its own, and then each edits its ties.
 
-use tidewater_host::{Lanes, Mail, Post};
+use tidewater_host::{Mail, Post};
 use tidewater_lanes::{Clock, Edit, Layout, MINUTE, Slot, VertexRef};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Mark, MarkNote, Window};
@@ -13,7 +13,6 @@ use tidewater_protocol::memory::{MemoryGuard, REHASH_SLOT_BYTES};
 use super::Editor;
 use super::editor::OtherEnd;
 use crate::directory::RoutedUpdate;
-use crate::exchange::{Channel, Inbox};
 use crate::limits::shard::STEPS_BETWEEN_CHECKS;
 use crate::sorting::in_stages;
 
@@ -38,30 +37,19 @@ impl End {
     }
 }
 
-/// Sends the ends of one lane's share of a channel's updates to their lanes.
-pub(super) fn split(
-    (inbox, channel): (&Inbox, Channel),
-    (lanes, lane): (&Lanes, usize),
-    layout: Layout,
-    mail: &mut Mail<End>,
-) -> Result<(), FormatError> {
-    for run in inbox.shared_plain_items::<RoutedUpdate>(channel, lanes, lane) {
-        for &update in run?.1 {
-            let [from, to] = update.ends().map(|id| layout.lane_of_id(id));
-            let caller_at = mail.to(from).len();
-            let end = |is_callee, lane: usize, at: usize| End {
-                update,
-                is_callee,
-                other_lane: lane as u8,
-                other_at: at as u32,
-            };
-            if update.change()?.is_mark() {
-                mail.send(from, end(false, from, caller_at));
-            } else {
-                let callee_at = mail.to(to).len() + usize::from(from == to);
-                mail.send(from, end(false, to, callee_at));
-                mail.send(to, end(true, from, caller_at));
-            }
+/// Sends the ends of some updates to their lanes.
+pub(super) fn split(updates: &[RoutedUpdate], layout: Layout, mail: &mut Mail<End>) -> Result<(), FormatError> {
+    for &update in updates {
+        let [from, to] = update.ends().map(|id| layout.lane_of_id(id));
+        let caller_at = mail.to(from).len();
+        let end =
+            |is_callee, lane: usize, at: usize| End { update, is_callee, other_lane: lane as u8, other_at: at as u32 };
+        if update.change()?.is_mark() {
+            mail.send(from, end(false, from, caller_at));
+        } else {
+            let callee_at = mail.to(to).len() + usize::from(from == to);
+            mail.send(from, end(false, to, callee_at));
+            mail.send(to, end(true, from, caller_at));
         }
     }
     Ok(())

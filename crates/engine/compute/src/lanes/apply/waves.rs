@@ -11,9 +11,10 @@ use tidewater_protocol::error::EpochError;
 use super::Shard;
 use super::expiry::{self, Ending, Ticking};
 use super::updates::{self, End, Wave};
-use crate::directory::{Addressed, RoutedCall, Unfinished, address, expiry_part_edges_max};
+use crate::directory::{Addressed, RoutedCall, RoutedUpdate, Unfinished, address, expiry_part_edges_max};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::sorting::{Sorter, recycle};
+use crate::limits::shard::SLICE_UPDATES_PER_LANE;
+use crate::sorting::{Sorter, recycle, runs_within};
 
 /// The mail of a wave. It is kept from one to the next only for its memory.
 pub(super) struct Mails {
@@ -137,18 +138,25 @@ impl Shard {
         let (lanes, memory) = (&self.lanes.clone(), &self.memory.clone());
         let (layout, clock) = (self.store.layout(), self.store.clock());
         let calls = calls.sort(inbox, Channel::CallRecords, |call| layout.lane_of_id(call.src()))?;
-        let channels = [Channel::Updates, Channel::Imported];
-        let channels = &channels[..1 + usize::from(inbox.bytes(Channel::Imported) > 0)];
-        for (number, &channel) in channels.iter().enumerate() {
-            lanes
-                .try_each(ends.senders(), |lane, mail| updates::split((inbox, channel), (lanes, lane), layout, mail))?;
+        let messages = [Channel::Updates, Channel::Imported].into_iter().flat_map(|it| inbox.plain_items(it));
+        let messages = messages.collect::<Result<Vec<&[RoutedUpdate]>, _>>()?;
+        let count = messages.iter().map(|message| message.len()).sum::<usize>();
+        let slices = count.div_ceil(SLICE_UPDATES_PER_LANE * lanes.count()).max(1);
+        for number in 0..slices {
+            let slice = count * number / slices..count * (number + 1) / slices;
+            lanes.try_each(ends.senders(), |lane, mail| {
+                let share = lanes.share(lane, slice.len());
+                let mut own = runs_within(&messages, slice.start + share.start..slice.start + share.end);
+                own.try_for_each(|run| updates::split(run, layout, mail))
+            })?;
             let wave = Wave { ends, clock, notes: &addressed.notes, memory };
             self.edit(slots.senders(), |mut editor, slots| {
                 editor.end_calls(endings)?;
                 editor.admit_ends(wave, slots)
             })?;
+            recycle(endings, lanes);
             endings.clear();
-            let is_last = number + 1 == channels.len();
+            let is_last = number + 1 == slices;
             let met = self.edit(0..lanes.count(), |mut editor, lane| {
                 let met = editor.apply_ends(wave, slots)?;
                 if is_last {
