@@ -3,6 +3,7 @@
 mod cluster;
 
 use cluster::Cluster;
+use tidewater_host::Lanes;
 use tidewater_model::VertexId;
 use tidewater_model::hash::{below, mix_all};
 use tidewater_placement::Strategy;
@@ -209,7 +210,7 @@ fn people_who_move_town_are_followed_unless_frozen() {
     let cut_after = |strategy, lanes| {
         let mut cluster = Cluster::new(strategy, 8, 1, &before);
         settle(&mut cluster);
-        cluster.use_lanes(lanes);
+        cluster.policies.iter_mut().for_each(|policy| policy.use_lanes(&Lanes::shuffled(lanes, 1)));
         let (moves, steps, supersteps) = (cluster.moves, cluster.steps, cluster.supersteps);
         for mover in (0..20_000).step_by(50) {
             for &(src, dst) in before.iter().filter(|&&(src, dst)| src == mover || dst == mover) {

@@ -124,7 +124,7 @@ impl LocalGraph for Partition {
 /// The workers, and the record of what they did.
 pub struct Cluster {
     partitions: Vec<Partition>,
-    policies: Vec<Box<dyn Policy<Partition>>>,
+    pub policies: Vec<Box<dyn Policy<Partition>>>,
     numbers: Map<VertexId, u32>,
     places: Vec<Option<(Rank, Slot)>>,
     /// For each vertex that has moved: where from, and in which step.
@@ -242,11 +242,6 @@ impl Cluster {
                 self.places[end as usize] = None;
             }
         }
-    }
-
-    /// Has each of the present policies share its work among so many lanes.
-    pub fn use_lanes(&mut self, count: usize) {
-        self.policies.iter_mut().for_each(|policy| policy.use_lanes(&tidewater_host::Lanes::shuffled(count, 1)));
     }
 
     /// One superstep, and the step after it if the policies want one. Returns whether they did.
