@@ -27,6 +27,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [layout](layout.md) | A lean graph: ids, backups, turns, and where the peaks came from |
 | [update-cost](update-cost.md) | The CPU and bytes of an update: huge pages for filled memory, small exchanges through the leader, packing by words |
 | [flat-layout](flat-layout.md) | Less computing for an update: gaps between lists, shared rows of values, vector trees, and what still separates it from the roofline |
+| [lanes-store](lanes-store.md) | The second core's store: blocks with CRCs that are edited in place, and pins and bases by excerpts |
 | [lanes-apply](lanes-apply.md) | Applying updates and moving vertices on lanes: the phases, mirrors, a partitioner on each lane, and where the instructions went |
 | [flat-memory](flat-memory.md) | Why memory rose under churn: the gaps that a base leaves in the allocator's slabs |
 | [values](values.md) | Programs' values in the bits that differ, and a full run in slices |

@@ -22,10 +22,12 @@ All figures are from a busy machine, with the profile `fast`, and each is one ru
 **Checks.** A CRC that is worked out anew after each write would bless whatever had been damaged before it. So a write changes the CRC by that of its difference, which is one carry-less multiplication for each word.
 A damaged block then stays unlike its CRC for good. It starts from the slot, so that a wrong address finds no block that passes. An edit of calls also checks its block, since margins may spare that vertex from being scored.
 
-Long lists first found their neighbours with `hashbrown`. Reading the code again showed that a changed control byte hides a tie until the scrubber comes by, which may be an hour. They now use the checked index.
+Long lists first found their neighbours with `hashbrown`, in which a changed control byte hides a tie until the scrubber comes by, which may be an hour. They now use the checked index.
 
 **Giving memory back.** Blocks of each size wait on a free list. Lists that all grow, as in an import, leave small blocks that nobody wants, so waste must be bounded. Segments with most waste are *evacuated*, by a pass over the heads.
-At first that pass took 8,192 heads a superstep, and 4.2 bytes an edge were still unused long after an import. Now it ends within 128 supersteps, and an import is followed by a whole one.
+At first that pass took 8,192 heads a superstep, and 4.2 bytes an edge were still unused long after an import. On three machines with 40M subscribers, the 520 supersteps after the import each spent about 30 ms in their commit, though they were empty.
+That looked like the cost of a base, but it was counted in supersteps and not in seconds, which points to this pass, and to the first touch of new huge pages. Now an import is followed by a whole evacuation, and a superstep moves no more than it has freed.
+That was not measured again at that size.
 
 **Huge pages.** A large table is mapped by itself, and grows by `mremap`. The first version asked for huge pages from 2 MB up. Each lane has about eight tables and arenas, whose last pages are then half empty:
 an estimated 7 bytes an edge on four workers with eight lanes each. So it asks from 16 MB up, and the worker's background thread collapses the full pages of smaller ones.
@@ -43,9 +45,9 @@ A head, a list or an activity is copied just before it first changes, into the n
 A base says how far it has come, and nothing behind that is copied.
 
 Readers get all of an idle thread's time, and a tenth of a busy one's. They were first served only between supersteps. A gateway gives up on a page after ten seconds, so an export would have failed during any full run,
-and whenever the log was down. Now each long wait of a superstep serves them too. A store that is dropped leaves its lanes to its readers, so pins outlive epochs as before.
+and whenever the log was down. Now each long wait of a superstep serves them too, about half a millisecond at a time. A store that is dropped leaves its lanes to its readers, so pins outlive epochs as before.
 
-Whether a vertex has a copy was first asked of a hash map. In a real cluster that and the copying took 5% of a worker while a base was open. A bit for each slot now answers it.
+Whether a vertex has a copy was first asked of a hash map. In a real cluster that and the copying took 5% of a worker while a base was open. A bit for each slot now answers it; the gain was not measured.
 
 ## Checkpoints
 
@@ -57,11 +59,35 @@ The replay once saved a store that had not been committed, and the base could no
 
 A partition that no worker takes over whole is still read as a paged graph. It is cut along an order by closeness, since the order of its slots means nothing.
 
-NUMBERS
+## Figures
+
+| | `paged` | `lanes` |
+|---|--:|--:|
+| A base: instructions for a subscriber, at 50,000 without fields | 10,900 | 9,000 |
+| Of those, on the computing thread | Next to none | About 1,800 |
+| A base: µs an edge, at 2M without fields | 0.25 | 0.18 and 0.20 |
+| Loading it on one thread, with the directory: µs an edge | 0.32 | 0.33 |
+| A real worker loads 230,000 vertices with fields, in seconds | 1.0 | 0.8 to 0.95 |
+| Exporting 3.5M edges from two workers, in seconds | 1.4 | 1.0 to 1.4 |
+| Exporting their activities | 0.8 | 0.45 to 1.2 |
+| `SELECT count(*), sum(weight) FROM edges` | 0.75 | 0.34 to 0.73 |
+
+The real cluster ran on three cores that a build shared, with one thread a worker. It went from `lanes` to `paged` and back twice, and then through a backup and a restore. Every export had the same rows, and `verify` found it exact.
+The first start on `paged` replayed deltas while the machine was busiest, and took 3.0, 6.2, 2.3 and 1.5 seconds for those four rows.
+
+**The aim for a base was 2,000 instructions, and was missed.** That came from a prototype which copied raw ties. Here 3,800 go into the seal and the columns, 900 into times and 1,500 into compression, all in the background.
+
+| Resident bytes an edge, with fields | Store | Rest of the shard | Programs | Results | In all |
+|---|--:|--:|--:|--:|--:|
+| 1M subscribers, one worker with one lane | 33.6 | 5.9 | 14.5 | 5.0 | 59.8 |
+| 2M, four workers with four lanes each, and 1.18 mirrors a vertex | 44.6 | 2.3 | 20.7 | 10.3 | 79.0 |
+
+**The aims were 50 and 70, and were missed too.** The prototype's 46 had no results and no directory. Those figures are the replay's, with no base under way.
 
 ## What is left
 
 - Slots are never numbered anew, so the heads of freed slots stay until they are used again. A graph that was placed by hash and later well keeps 32 bytes for each mirror that it once had.
 - A graph is kept across a change of programs only if every worker was between supersteps and held no pin. Otherwise it is loaded.
 - The handover of a partition, and `verify`, use the paged `Graph`. The CRC, `Counts`, the journal and the base's reader and writer are in the crate `graph` too, and stay when the rest of it goes.
+- The code for aarch64 has been type-checked for that target, but never run.
 - One thread decodes a base. Only building the lanes, replaying deltas and checking are parallel.
