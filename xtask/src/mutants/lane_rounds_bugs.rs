@@ -42,8 +42,8 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         name: "A new tie to a loud neighbour is quiet",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/changes.rs",
-        find: "theirs.is_stored().then(",
-        replace: "(!theirs.is_stored()).then(",
+        find: "theirs.is_loud().then(",
+        replace: "(!theirs.is_loud()).then(",
     },
     Bug {
         name: "A count of common neighbours uses up no margin",

@@ -144,4 +144,16 @@ mod tests {
             assert_eq!(turns, Vec::from_iter(0..length));
         }
     }
+
+    #[test]
+    fn every_stage_sees_each_item_once_and_after_the_stage_before() {
+        for length in [0, 1, 3, 20] {
+            let items = Vec::from_iter(0..length);
+            let steps = Vec::from_iter(staged::<_, 3>(&items, 4));
+            for stage in 0..3 {
+                assert!(steps.iter().filter_map(|step| step[stage]).eq(&items));
+            }
+            assert!(steps.iter().all(|step| step.iter().flatten().is_sorted_by(|early, late| early > late)));
+        }
+    }
 }

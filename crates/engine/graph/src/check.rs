@@ -5,7 +5,7 @@
 //! | Code | Bits | Data | Changed bits that are always noticed, those of the check included |
 //! |---|---|---|---|
 //! | Extended Hamming, [`of_word`] | 8 | Up to 15 bytes | 3 |
-//! | Half of CRC-32C, in [`of_item`] | 16 | Up to 48 bytes | 2 |
+//! | Half of CRC-32C, [`half_crc`] | 16 | Up to 48 bytes | 2 |
 //! | CRC-32C, [`crc`] | 32 | Up to 255 MiB | 3 |
 
 use std::hash::Hasher;
@@ -81,13 +81,20 @@ pub fn of_word(word: u64) -> u8 {
     hamming(&word.to_le_bytes())
 }
 
+/// Sixteen bits for up to 48 bytes.
+#[inline(always)]
+pub fn half_crc(bytes: &[u8]) -> u16 {
+    assert!(bytes.len() <= HALF_BYTES_MAX);
+    (crc(0, bytes) >> HALF_SHIFT) as u16
+}
+
 /// The shortest cheap check of a type: 8 bits for a word, 16 for up to 48 bytes, and 32 beyond.
 #[inline(always)]
 pub fn of_item<T: Pod>(item: &T) -> u32 {
     if size_of::<T>() <= WORD_BYTES {
         hamming(bytes_of(item)).into()
     } else if size_of::<T>() <= HALF_BYTES_MAX {
-        crc(0, bytes_of(item)) >> HALF_SHIFT & 0xFFFF
+        half_crc(bytes_of(item)).into()
     } else {
         crc(0, bytes_of(item))
     }

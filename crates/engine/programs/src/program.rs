@@ -215,7 +215,8 @@ pub trait Program: Send + Sync + 'static {
 
     /// Whether nearly all vertices go through the same few values and margins, as in a search for something rare. The
     /// engine then keeps each distinct run of them once, which is smaller and several times quicker to read. If most
-    /// vertices differ, it is larger and slower. No result depends on it.
+    /// vertices differ, it is larger and slower. The commonest value should be all zeros, and the next commonest should
+    /// differ from that in their first byte alone. No result depends on it.
     const HAS_FEW_VALUES: bool = false;
 
     /// The program's name, its number of rounds, and the columns that it publishes.

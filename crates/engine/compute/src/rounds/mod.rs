@@ -17,6 +17,9 @@
 //! That is for programs with a fixed number of rounds. `converging/` runs those that go on until nothing changes, and
 //! `triangles/` those that count triangles. Both share the others' exchanges, and then ask for as many more as they need.
 //!
+//! The core of [lanes](crate::lanes) has rounds of its own. It shares all here that goes by ids or by `view.rs`: the
+//! catalog, the watch on programs, groups, handsets, tallies, publications, and the two open-ended kinds of program.
+//!
 //! A worker that starts to need a mirror is first sent a *backfill*: the vertex's values in all rounds.
 //!
 //! These invariants hold between supersteps:

@@ -10,9 +10,10 @@ use tidewater_protocol::error::EpochError;
 
 use crate::exchange::{Channel, Inbox, SendBuffers};
 use crate::lanes::apply::TieEdit;
-use crate::lanes::rounds::phases::{CheckedHeads, known, staged};
+use crate::lanes::rounds::phases::{CheckedHeads, known};
 use crate::rounds::common::Presence;
 use crate::rounds::wire::Keyed;
+use crate::sorting::staged;
 
 /// It had too many neighbours when the superstep began.
 const WAS_LARGE: u16 = flag::ROUNDS[0];

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_lanes::{Lane, Place, Slot, Store, Tie};
+use tidewater_lanes::{Lane, Place, Slot, Store, Tie, prefetch_all};
 use tidewater_model::format::FormatError;
 use tidewater_model::hash::mix;
 use tidewater_model::{Rank, VertexId};
@@ -12,8 +12,9 @@ use tidewater_protocol::error::EpochError;
 
 use super::eligibility::eligibility;
 use crate::exchange::SendBuffers;
-use crate::lanes::rounds::phases::{CheckedHeads, known, staged};
+use crate::lanes::rounds::phases::{CheckedHeads, known};
 use crate::rounds::common::Presence;
+use crate::sorting::staged;
 
 /// What to add, modulo 256, to the count that a vertex keeps in its tie with another.
 #[derive(Clone, Copy)]
@@ -40,6 +41,13 @@ impl View<'_> {
     #[inline(always)]
     fn eligibility(self, slot: Slot) -> Presence {
         eligibility(self.store.lane(slot), slot)
+    }
+
+    /// A full run reads neither the weights nor the bits of a receiver's ties.
+    #[inline(always)]
+    fn fetch_neighbours(self, slot: Slot) {
+        let lane = self.store.lane(slot);
+        if self.is_full_run { prefetch_all(lane.ties(slot).others()) } else { lane.fetch_ties(slot) }
     }
 
     /// Of two ends that have both crossed the limit, or that both have not, whether the first is the sender. `place` is
@@ -241,11 +249,11 @@ impl<'a> Intersector<'a> {
             thirds.clear();
             let mut number = 0;
             for [far, now] in staged(&tasks, 6) {
-                far.into_iter().for_each(|(pair, _)| store.lane(pair.receiver).fetch_ties(pair.receiver));
+                far.into_iter().for_each(|(pair, _)| view.fetch_neighbours(pair.receiver));
                 let Some((pair, eligible)) = now else { continue };
-                self.intersect(lists, pair, |slot, at_sender, tie| {
+                self.intersect(lists, pair, |slot, at_sender, at_receiver| {
                     store.lane(slot).fetch_head(slot);
-                    thirds.push(Third { pair: number, slot, sides: [at_sender, view.presence(tie) & *eligible] });
+                    thirds.push(Third { pair: number, slot, sides: [at_sender, at_receiver & *eligible] });
                 });
                 number += 1;
             }
@@ -255,9 +263,9 @@ impl<'a> Intersector<'a> {
         }
     }
 
-    /// Gives `found` each vertex in the sender's list that the receiver has a tie with, its presence there, and that tie.
+    /// Gives `found` each vertex in the sender's list that the receiver has a tie with, with its presence at each.
     #[inline(always)]
-    fn intersect(&mut self, lists: &Lists, pair: &Pair, mut found: impl FnMut(Slot, Presence, Tie)) {
+    fn intersect(&mut self, lists: &Lists, pair: &Pair, mut found: impl FnMut(Slot, Presence, Presence)) {
         let list = pair.list.start as usize..pair.list.end as usize;
         let (slots, presences) = (&lists.slots[list.clone()], &lists.presences[list.clone()]);
         if self.stamped != list {
@@ -268,7 +276,10 @@ impl<'a> Intersector<'a> {
             }
         }
         let lane = self.view.store.lane(pair.receiver);
-        lane.check(pair.receiver);
+        // A full run reads each list many times. It checks it once here, as a sender's, and again in every round.
+        if !self.view.is_full_run {
+            lane.check(pair.receiver);
+        }
         let ties = lane.ties(pair.receiver);
         for (at, &third) in ties.others().iter().enumerate() {
             let position = match self.stamps[stamp(third)] {
@@ -276,7 +287,10 @@ impl<'a> Intersector<'a> {
                 SEVERAL => slots.iter().position(|&it| it == third),
                 position => Some(usize::from(position) - 1).filter(|&position| slots[position] == third),
             };
-            position.into_iter().for_each(|position| found(third, presences[position], ties.get(at)));
+            if let Some(position) = position {
+                let at_receiver = if self.view.is_full_run { Presence::New } else { self.view.presence(ties.get(at)) };
+                found(third, presences[position], at_receiver);
+            }
         }
     }
 }

@@ -25,9 +25,10 @@ use tidewater_protocol::error::EpochError;
 use self::eligibility::eligibility;
 use self::intersect::{Difference, Intersector, Lists, View};
 use super::apply::{Changes, Shard, TieEdit};
-use super::rounds::phases::{CheckedHeads, known, mail_of, runner, staged};
+use super::rounds::phases::{CheckedHeads, known, mail_of, runner};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::rounds::common::Presence;
+use crate::sorting::staged;
 
 /// About what one neighbour takes in a list that is sent.
 const NEIGHBOUR_BYTES: usize = 8;

@@ -7,16 +7,13 @@ use tidewater_model::{Activity, Rank, VertexId, Weights};
 use tidewater_programs::Schema;
 use tidewater_protocol::error::EpochError;
 
-use super::phases::staged;
 use super::{Computation, Step};
 use crate::exchange::{Inbox, Outbox, Peers};
 use crate::lanes::apply::{Changes, Shard, TieEdit};
 use crate::rounds::Publication;
 use crate::rounds::open_ended::{Effort, OpenEnded};
 use crate::rounds::view::{Ids, SlotView};
-
-/// More of one vertex's neighbours would push the first ones out of the cache.
-const PREFETCHED_NEIGHBOURS_MAX: usize = 256;
+use crate::sorting::staged;
 
 pub(crate) struct BySlots<T> {
     program: T,
@@ -252,16 +249,7 @@ impl SlotView for View<'_> {
 
     #[inline(always)]
     fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
-        staged(slots, 4).filter_map(move |[first, second, third, now]| {
-            first.into_iter().for_each(|&slot| self.prefetch_place(slot));
-            second.into_iter().for_each(|&slot| self.store.lane(slot).fetch_ties(slot));
-            if let Some(&slot) = third {
-                also(slot);
-                let others = self.store.lane(slot).ties(slot).others();
-                others.iter().take(PREFETCHED_NEIGHBOURS_MAX).for_each(|&other| also(other));
-            }
-            now.copied()
-        })
+        self.store.prefetching(slots, also)
     }
 
     #[inline(always)]

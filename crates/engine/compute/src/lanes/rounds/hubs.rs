@@ -7,10 +7,11 @@
 use tidewater_host::Lanes;
 use tidewater_lanes::{Place, VertexRef};
 
-use super::phases::{runner, staged};
+use super::phases::runner;
 use crate::exchange::{Channel, Outbox, SendBuffers};
 use crate::lanes::apply::Shard;
 use crate::rounds::hubs::should_be_hub;
+use crate::sorting::staged;
 
 /// The owned vertices that a superstep has brought across the line, with their new places.
 pub(super) struct Reclassified {

@@ -1,4 +1,4 @@
-//! What the phases of computing have in common: handing messages to lanes, and asking for memory ahead of its use.
+//! What the phases of computing have in common: who runs them, and handing messages to lanes.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tidewater_protocol::containment;
 use tidewater_protocol::error::EpochError;
 
 use crate::exchange::{Channel, Inbox};
-pub(in crate::lanes) use crate::sorting::staged;
+use crate::sorting::staged;
 
 /// A phase with fewer items takes less time than waking threads for it would.
 const SHARED_ITEMS_MIN: usize = 48;
@@ -137,17 +137,5 @@ mod tests {
         let failure = run(|| containment::broken_rule("oops")).unwrap_err();
         assert_eq!(failure.to_string(), r#"the program "mine" panicked: oops"#);
         assert!(std::panic::catch_unwind(AssertUnwindSafe(|| run(|| panic!("an invariant")))).is_err());
-    }
-
-    #[test]
-    fn every_stage_sees_each_item_once_and_after_the_stage_before() {
-        for length in [0, 1, 3, 20] {
-            let items = Vec::from_iter(0..length);
-            let steps = Vec::from_iter(staged::<_, 3>(&items, 4));
-            for stage in 0..3 {
-                assert!(steps.iter().filter_map(|step| step[stage]).eq(&items));
-            }
-            assert!(steps.iter().all(|step| step.iter().flatten().is_sorted_by(|early, late| early > late)));
-        }
     }
 }

@@ -12,7 +12,7 @@ use tidewater_protocol::error::{CatalogError, EpochError};
 use tidewater_protocol::results::ProgramSet;
 
 use super::hubs::{self, Reclassified};
-use super::phases::{containing, staged};
+use super::phases::containing;
 use super::{Computation, Step};
 use crate::exchange::{Channel, Inbox, Outbox, Peers};
 use crate::lanes::apply::Shard;
@@ -23,6 +23,7 @@ use crate::rounds::hubs::Demotions;
 use crate::rounds::open_ended::{Allowance, Effort};
 use crate::rounds::watch::Computations;
 use crate::rounds::{Catalog, HandsetUsers, Publication, Waiting, slice_vertices};
+use crate::sorting::staged;
 
 /// Every program's state on one worker. The default has no programs.
 #[derive(Default)]

@@ -19,9 +19,10 @@ use super::{Part, Rules};
 use crate::lanes::apply::TieEdit;
 use crate::lanes::common::Recount;
 use crate::lanes::rounds::Step;
-use crate::lanes::rounds::phases::{CheckedHeads, known_slots, staged};
+use crate::lanes::rounds::phases::{CheckedHeads, known_slots};
 use crate::rounds::handsets::{self, Use};
 use crate::rounds::wire::MALFORMED;
+use crate::sorting::staged;
 
 /// Tells an owned vertex that a neighbour has a new value.
 #[derive(Clone, Copy)]
@@ -55,8 +56,8 @@ impl<P: Program> Part<P> {
         for [far, near, now] in staged(&Vec::from_iter(edits.iter().filter(is_visible)), 8) {
             if let Some(&&TieEdit { slot, other, .. }) = far {
                 self.records.fetch(slot);
-                own.fetch_number(slot);
-                values.of(other).fetch_number(other);
+                own.fetch_summary(slot);
+                values.of(other).fetch_summary(other);
             }
             if let Some(&&TieEdit { slot, other, .. }) = near {
                 own.fetch_row(slot);
@@ -72,7 +73,7 @@ impl<P: Program> Part<P> {
             let (mine, theirs) = (own.row(slot), values.of(other).row(other));
             let (rounds, amended) = ((slot, 1..rules.rounds + 1), &mut self.amended);
             let with = |value| NeighbourChange { before: (before, value), after: (after, value) };
-            if P::HAS_FEW_VALUES && !mine.is_stored() && !theirs.is_stored() {
+            if P::HAS_FEW_VALUES && !mine.is_loud() && !theirs.is_loud() {
                 // Most edits are such, and the program's tests of the values are then settled when it is compiled.
                 note_change(rules, rounds, (&mut record, Row::ZEROS), amended, |_| with(Zeroable::zeroed()));
                 continue;
@@ -80,7 +81,7 @@ impl<P: Program> Part<P> {
             note_change(rules, rounds, (&mut record, mine), amended, |round| with(theirs.get(round - 1)));
             if rules.has_loud_bits() && before == Weights::default() {
                 // A tie that went and has come back may have the bit from before, which does no harm.
-                let at = theirs.is_stored().then(|| lane.find_tie(slot, other)).flatten();
+                let at = theirs.is_loud().then(|| lane.find_tie(slot, other)).flatten();
                 at.into_iter().for_each(|at| lane.set_tie_bits(slot, at, Tie::LOUD, Tie::LOUD));
             }
         }
@@ -99,7 +100,7 @@ impl<P: Program> Part<P> {
             if let Some(notice) = far {
                 if !is_dense {
                     self.records.fetch(notice.slot);
-                    values.fetch_number(notice.slot);
+                    values.fetch_summary(notice.slot);
                 }
                 if notice.needs_tie() {
                     lane.fetch_head(notice.slot);
@@ -256,7 +257,7 @@ pub(super) fn store_mirrored<P: Program>(
     let work = Vec::from_iter(known_slots(lane, received, |it| it.id)?.into_iter().zip(received));
     for [far, near, now] in staged(&work, 8) {
         if let Some(&(mirror, _)) = far {
-            values.fetch_number(mirror);
+            values.fetch_summary(mirror);
             lane.fetch_head(mirror);
         }
         if let Some(&(mirror, _)) = near {
@@ -285,7 +286,7 @@ pub(super) fn store_mirrored<P: Program>(
 pub(super) fn reset_loud_bits<P: Program>(slot: Slot, values: AllValues<P>, lane: &mut Lane) {
     for at in 0..lane.ties(slot).len() {
         let tie = lane.ties(slot).get(at);
-        let is_loud = values.of(tie.other).row(tie.other).is_stored();
+        let is_loud = values.of(tie.other).row(tie.other).is_loud();
         if is_loud != tie.has(Tie::LOUD) {
             lane.set_tie_bits(slot, at, Tie::LOUD, if is_loud { Tie::LOUD } else { 0 });
         }

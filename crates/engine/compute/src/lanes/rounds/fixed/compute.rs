@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewater_lanes::{Eight, Lane, Slot, Store, Tie, Ties, prefetch};
+use tidewater_lanes::{Eight, Lane, Slot, Store, Tie, Ties};
 use tidewater_model::VertexId;
 use tidewater_programs::{Hubs, Program, Row, Totals, is_same};
 
@@ -10,17 +10,19 @@ use super::context::{Context, Inputs, Own};
 use super::messages::Sent;
 use super::records::{AMENDED, Digests, Record, Records, SHARES};
 use super::scatter::Changed;
-use super::values::{self, AllValues, value_of};
+use super::values::{self, AllValues};
 use super::{Part, Rules, existing};
 use crate::lanes::rounds::Step;
-use crate::lanes::rounds::phases::{CheckedHeads, staged};
+use crate::lanes::rounds::phases::CheckedHeads;
 use crate::rounds::publication::PublicationWriter;
 use crate::rounds::wire::Keyed;
+use crate::sorting::staged;
 
 /// How many vertices lie between two stages of prefetching.
 const DISTANCE: usize = 3;
 /// Where the loud neighbours of so many vertices end is remembered, which is more than are between the stages.
 const ENDS: usize = (2 * DISTANCE + 2).next_power_of_two();
+const LOUD_KEPT_MAX: usize = 1 << 10;
 /// More of one vertex's neighbours would push the first ones out of the cache.
 const PREFETCHED_NEIGHBOURS_MAX: usize = 256;
 
@@ -93,14 +95,19 @@ fn for_each_vertex<P: Program>(
     let Inputs { rules, store, values, previous, .. } = *inputs;
     let Some(own) = slots.first().map(|&slot| values.of(slot)) else { return };
     let distance = DISTANCE.min(slots.len());
-    let ties_of = |slot| if rules.reads_neighbours(lane.head(slot).place()) { Some(lane.ties(slot)) } else { None };
     // For a program with few values: the neighbours that are not quiet, and where those of each vertex end.
-    let (mut found, mut ends, mut loud) = (Vec::<Loud<P::Value>>::new(), [0; ENDS], Vec::new());
+    let (mut found, mut ends, mut loud) = (Vec::<Loud<P::Value>>::new(), [0_usize; ENDS], Vec::new());
     for (step, [first, second, third, fourth, now]) in staged(slots, distance).enumerate() {
+        // Those that have been computed are dropped now and then, or a dense round would list every tie.
+        let done = ends[step.wrapping_sub(2 * distance + 1) % ENDS];
+        if done > LOUD_KEPT_MAX {
+            found.drain(..done);
+            ends = ends.map(|end| end.saturating_sub(done));
+        }
         if let Some(&slot) = first {
             lane.fetch_head(slot);
             records.fetch(slot);
-            own.fetch_number(slot);
+            own.fetch_summary(slot);
         }
         if let Some(&slot) = second {
             lane.fetch_ties(slot);
@@ -108,13 +115,13 @@ fn for_each_vertex<P: Program>(
             own.fetch_row(slot);
         }
         if let Some(&slot) = third
-            && let Some(ties) = ties_of(slot)
+            && let Some(ties) = scanned_ties(rules, lane, slot)
         {
             let near = &ties.others()[..ties.len().min(PREFETCHED_NEIGHBOURS_MAX)];
             if P::HAS_FEW_VALUES {
                 find_loud(rules, (lane, slot), ties, |tie| {
-                    values.of(tie.other).fetch_number(tie.other);
-                    found.push(Loud { tie, cell: None });
+                    values.of(tie.other).fetch_summary(tie.other);
+                    found.push(Loud { tie, row: values::Row::ZEROS });
                 });
             } else if P::HUBS != Hubs::IgnoredAbove(0) {
                 near.iter().for_each(|&other| values.of(other).fetch_value(other, previous));
@@ -127,14 +134,14 @@ fn for_each_vertex<P: Program>(
         let found_at =
             |behind: usize| ends[step.wrapping_sub(behind + 1) % ENDS]..ends[step.wrapping_sub(behind) % ENDS];
         if P::HAS_FEW_VALUES && fourth.is_some() {
-            for Loud { tie, cell } in &mut found[found_at(distance)] {
-                *cell = values.of(tie.other).cell(tie.other, previous);
-                cell.iter().for_each(|&cell| prefetch(cell));
+            for Loud { tie, row } in &mut found[found_at(distance)] {
+                *row = values.of(tie.other).row(tie.other);
+                row.fetch(previous);
             }
         }
 
         let Some(&slot) = now else { continue };
-        let (mut record, ties) = (records.open(slot), ties_of(slot));
+        let (mut record, ties) = (records.open(slot), scanned_ties(rules, lane, slot));
         if ties.is_some() {
             lane.check(slot)
         } else {
@@ -146,8 +153,8 @@ fn for_each_vertex<P: Program>(
         }
         if P::HAS_FEW_VALUES {
             loud.clear();
-            for &Loud { tie, cell } in &found[found_at(2 * distance)] {
-                loud.push((lane.weights(slot, tie), value_of(cell), tie.common()));
+            for &Loud { tie, row } in &found[found_at(2 * distance)] {
+                loud.push((lane.weights(slot, tie), row.get(previous), tie.common()));
             }
         }
         let vertex = Context {
@@ -164,10 +171,16 @@ fn for_each_vertex<P: Program>(
     }
 }
 
+/// `None` for a hub that is not scanned.
+#[inline(always)]
+fn scanned_ties<'a, P: Program>(rules: &Rules<P>, lane: &'a Lane, slot: Slot) -> Option<Ties<'a>> {
+    if rules.reads_neighbours(lane.head(slot).place()) { Some(lane.ties(slot)) } else { None }
+}
+
 /// A neighbour whose value has to be looked up.
 struct Loud<'a, Value> {
     tie: Tie,
-    cell: Option<&'a values::Cell<Value>>,
+    row: values::Row<'a, Value>,
 }
 
 /// Gives `visit` the ties that [`Lane::visit_eights`] leaves out, or all if the program does not keep the loud bits.

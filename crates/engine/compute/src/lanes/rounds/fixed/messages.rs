@@ -9,10 +9,11 @@ use tidewater_protocol::error::EpochError;
 
 use super::values::{Row, Values};
 use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
-use crate::lanes::rounds::phases::{deliver, known_slots, mail_of, runner, staged};
+use crate::lanes::rounds::phases::{deliver, known_slots, mail_of, runner};
 use crate::rounds::handsets::{ReportedUses, Use};
 use crate::rounds::scatter::TotalsChange;
 use crate::rounds::wire::Keyed;
+use crate::sorting::staged;
 
 /// A vertex's new value in one round, for its mirror.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -139,7 +140,7 @@ impl<'a> ReceivedBackfills<'a> {
         let slots = known_slots(lane, &rows, |row| row.0)?;
         let work: Vec<(Slot, &[u8])> = slots.into_iter().zip(rows.into_iter().map(|row| row.1)).collect();
         for [far, near, now] in staged(&work, 8) {
-            far.into_iter().for_each(|it| values.fetch_number(it.0));
+            far.into_iter().for_each(|it| values.fetch_summary(it.0));
             near.into_iter().for_each(|it| values.fetch_row(it.0));
             match now {
                 Some(&(slot, [])) => values.clear(slot),

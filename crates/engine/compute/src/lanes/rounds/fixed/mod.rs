@@ -266,7 +266,10 @@ impl<P: Program> Computation for Fixed<P> {
 
     fn slot_bytes(&self) -> u64 {
         let value_bytes = self.rules.rounds * size_of::<P::Value>() + size_of::<P::Outcome>();
-        tidewater_protocol::memory::program_slot_bytes(Some(value_bytes), self.schema())
+        tidewater_protocol::memory::program_slot_bytes(
+            Some(value_bytes.max(self.table_bytes() as usize)),
+            self.schema(),
+        )
     }
 
     fn table_bytes(&self) -> u64 {

@@ -14,9 +14,10 @@ use super::start::{digest, report_uses};
 use super::values::AllValues;
 use super::{Fixed, Rules};
 use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
-use crate::lanes::rounds::phases::{CheckedHeads, known_slots, mail_of, runner, staged};
+use crate::lanes::rounds::phases::{CheckedHeads, known_slots, mail_of, runner};
 use crate::rounds::tally::PackedTallies;
 use crate::rounds::wire::take_plain;
+use crate::sorting::staged;
 
 /// What only a vertex's owner has, as it travels with the vertex.
 #[derive(Serialize, Deserialize)]
@@ -66,7 +67,7 @@ impl<P: Program> Fixed<P> {
             for [far, near, now] in staged(&needed, 8) {
                 if let Some(&(slot, _)) = far {
                     lane.fetch_head(slot);
-                    values.of(slot).fetch_number(slot);
+                    values.of(slot).fetch_summary(slot);
                 }
                 near.into_iter().for_each(|&(slot, _)| values.of(slot).fetch_row(slot));
                 // A vertex that is there already has its own values, and one that goes there from elsewhere brings them.

@@ -15,8 +15,9 @@ use super::start::report_uses;
 use super::values::{Values, is_zero};
 use super::{Part, Rules, existing};
 use crate::lanes::rounds::Step;
-use crate::lanes::rounds::phases::{CheckedHeads, staged};
+use crate::lanes::rounds::phases::CheckedHeads;
 use crate::rounds::routing::Lists;
+use crate::sorting::staged;
 
 /// Once one slot in this many has changed, nearly every vertex is due anyway.
 const DENSE_SLOTS_PER_CHANGE: usize = 6;
@@ -110,7 +111,7 @@ impl<P: Program> Part<P> {
         let routes = is_dense.then(|| scatter.routes.take().unwrap_or_else(|| router.routes()));
         let flip = |change: &Changed<P::Value>| {
             let row = rules.has_loud_bits().then(|| values.row(change.slot))?;
-            Some(row.is_loud_with(round, change.new)).filter(|&is_loud| is_loud != row.is_stored())
+            Some(row.is_loud_with(round, change.new)).filter(|&is_loud| is_loud != row.is_loud())
         };
         let is_walked = |change: &&Changed<P::Value>| !is_dense || flip(change).is_some();
 

@@ -12,9 +12,10 @@ use super::values::Values;
 use super::{Part, Rules, existing};
 use crate::lanes::apply::{Changes, TieEdit};
 use crate::lanes::rounds::Step;
-use crate::lanes::rounds::phases::{CheckedHeads, staged};
+use crate::lanes::rounds::phases::CheckedHeads;
 use crate::rounds::handsets::Use;
 use crate::rounds::wire::Keyed;
+use crate::sorting::staged;
 
 impl<P: Program> Part<P> {
     pub(super) fn start(
@@ -98,7 +99,7 @@ impl<P: Program> Part<P> {
         for [far, near, now] in staged(slots, 8) {
             if let Some(&slot) = far {
                 lane.fetch_head(slot);
-                values.fetch_number(slot);
+                values.fetch_summary(slot);
                 self.records.fetch(slot);
             }
             near.into_iter().for_each(|&slot| values.fetch_value(slot, 0));
@@ -147,7 +148,7 @@ impl<P: Program> Part<P> {
         let wanted = Vec::from_iter(edits.iter().filter(is_wanted));
         for [far, near, now] in staged(&wanted, 8) {
             if let Some(edit) = far {
-                values.fetch_number(edit.slot);
+                values.fetch_summary(edit.slot);
                 store.lane(edit.slot).fetch_head(edit.slot);
             }
             near.into_iter().for_each(|edit| values.fetch_row(edit.slot));
