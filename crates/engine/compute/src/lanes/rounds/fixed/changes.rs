@@ -14,6 +14,7 @@ use tidewater_protocol::error::EpochError;
 
 use super::messages::{NewValue, NewVotes};
 use super::records::{AMENDED, Record, SHARES};
+use super::scatter::assumed_rounds;
 use super::values::{AllValues, Row, Values};
 use super::{Part, Rules};
 use crate::lanes::apply::TieEdit;
@@ -248,12 +249,14 @@ fn note_change<P: Program>(
 /// Stores the new values of one lane's mirrors, and tells their neighbours, unless the next round is dense.
 pub(super) fn store_mirrored<P: Program>(
     rules: &Rules<P>,
-    (round, is_dense): (usize, bool),
+    (step, is_dense): (&Step, bool),
     received: &[NewValue<P::Value>],
     values: &mut Values<P>,
     lane: &Lane,
     mail: &mut Mail<Notice<P::Value>>,
 ) -> Result<(), EpochError> {
+    let round = step.round;
+    let later_rounds = round + 1..if step.slice.is_some() { assumed_rounds(round).end.min(rules.rounds) } else { 0 };
     let work = Vec::from_iter(known_slots(lane, received, |it| it.id)?.into_iter().zip(received));
     for [far, near, now] in staged(&work, 8) {
         if let Some(&(mirror, _)) = far {
@@ -261,7 +264,11 @@ pub(super) fn store_mirrored<P: Program>(
             lane.fetch_head(mirror);
         }
         if let Some(&(mirror, _)) = near {
-            values.fetch_value(mirror, round);
+            if later_rounds.is_empty() {
+                values.fetch_value(mirror, round)
+            } else {
+                values.fetch_row(mirror)
+            }
             if !is_dense || rules.has_loud_bits() {
                 lane.fetch_ties(mirror);
             }
@@ -272,6 +279,8 @@ pub(super) fn store_mirrored<P: Program>(
         }
         let old = (is_first == 0).then(|| values.get(mirror, round));
         let is_loud = values.set(mirror, round, new).filter(|_| rules.has_loud_bits());
+        // They make it no more or less loud, since a zero is sent only after a round that has none.
+        later_rounds.clone().for_each(|later| _ = values.set(mirror, later, new));
         if !is_dense || is_loud.is_some() {
             lane.check(mirror);
             for &slot in lane.tied(mirror) {

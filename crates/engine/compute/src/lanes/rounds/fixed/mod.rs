@@ -219,7 +219,7 @@ impl<P: Program> Fixed<P> {
                 changes[number].vanished.iter().for_each(|&slot| values.clear(slot));
             }
             part.store_changed(round, values);
-            changes::store_mirrored(rules, (round, is_dense), &mail_of(&mirrored, number), values, lane, mail)?;
+            changes::store_mirrored(rules, (step, is_dense), &mail_of(&mirrored, number), values, lane, mail)?;
             part.tally(step, &mail_of(&votes, number), lane)
         })?;
         if !notices.is_empty() {

@@ -3,11 +3,14 @@
 //! Nobody keeps a list of who mirrors a vertex: that follows from its neighbours' places, and so cannot go stale when
 //! they change. Only dense rounds, which would work it out again and again, write it down for the superstep.
 
+use std::ops::Range;
+
+use bytemuck::Zeroable;
 use tidewater_host::Mail;
 use tidewater_lanes::{Lane, Slot, Store};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, Weights};
-use tidewater_programs::{Program, Totals, Vote};
+use tidewater_programs::{Program, Totals, Vote, is_same};
 
 use super::changes::Notice;
 use super::messages::{NewValue, NewVotes, Sent};
@@ -23,9 +26,22 @@ use crate::sorting::staged;
 const DENSE_SLOTS_PER_CHANGE: usize = 6;
 /// The heads of so many of a vertex's neighbours are asked for ahead of their turn.
 const HEADS_AHEAD: usize = 32;
+const ASSUMED_ROUNDS_MAX: usize = 8;
 
 pub(super) fn is_dense(changes: usize, slots: usize) -> bool {
     changes * DENSE_SLOTS_PER_CHANGE > slots
+}
+
+/// In a full run every value is new, yet most are what they were a round before. So a mirror takes each value that it is
+/// sent for these rounds, and only those that differ are sent. There are few, or many rounds would cost their square.
+pub(super) fn assumed_rounds(round: usize) -> Range<usize> {
+    round..(round + 1).next_multiple_of(ASSUMED_ROUNDS_MAX)
+}
+
+/// What a vertex's mirrors have for a round of a full run, unless they are told otherwise.
+#[inline(always)]
+fn assumed_value<P: Program>(values: &Values<P>, slot: Slot, round: usize) -> P::Value {
+    if round.is_multiple_of(ASSUMED_ROUNDS_MAX) { Zeroable::zeroed() } else { values.get(slot, round - 1) }
 }
 
 /// A vertex's new value, and its old one unless it has just been created.
@@ -133,13 +149,13 @@ impl<P: Program> Part<P> {
                 continue;
             }
             let is_loud = flip(change);
+            let is_assumed = is_full_run && is_same(new, assumed_value(values, slot, round));
             let send = |recipient| match recipient {
                 Recipient::Neighbour(neighbour, weights) => {
                     let notice = Notice { slot: neighbour, other: slot, weights: Some(weights), old, new, is_loud };
                     mail.send(rules.layout.lane_of(neighbour), notice);
                 }
-                // A full run's mirrors start as zeros.
-                Recipient::Worker(_) if is_full_run && is_zero(new) => {}
+                Recipient::Worker(_) if is_assumed => {}
                 Recipient::Worker(rank) => {
                     let is_first = u8::from(old.is_none() && !is_full_run);
                     sent.values.write_plain(rank, &NewValue { id: lane.id(slot), value: new, is_first });
