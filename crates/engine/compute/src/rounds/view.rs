@@ -57,8 +57,8 @@ pub(crate) trait SlotView {
     fn is_created(&self, slot: Slot) -> bool;
     /// The owned vertices whose marks have changed.
     fn remarked(&self) -> impl Iterator<Item = Slot>;
-    /// Those that were created, gained or lost an edge, or were marked anew, each once. Some may no longer exist.
-    fn touched(&self) -> impl Iterator<Item = Slot>;
+    /// Those that existed when the superstep began, and do not now.
+    fn vanished(&self) -> impl Iterator<Item = Slot>;
     /// Those of each pair are in order.
     fn weight_changes(&self) -> impl Iterator<Item = WeightChange>;
 }
@@ -134,8 +134,9 @@ impl SlotView for Partition {
         self.changes().reflagged.iter().copied()
     }
 
-    fn touched(&self) -> impl Iterator<Item = Slot> {
-        self.changes().touched.as_slice().iter().copied()
+    fn vanished(&self) -> impl Iterator<Item = Slot> {
+        let touched = self.changes().touched.as_slice().iter().copied();
+        touched.filter(|&slot| !self.exists(slot) && !self.is_created(slot))
     }
 
     fn weight_changes(&self) -> impl Iterator<Item = WeightChange> {

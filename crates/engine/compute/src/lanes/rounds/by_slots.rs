@@ -278,8 +278,8 @@ impl SlotView for View<'_> {
         self.changes.iter().flat_map(|changes| &changes.remarked).copied()
     }
 
-    fn touched(&self) -> impl Iterator<Item = Slot> {
-        self.changes.iter().flat_map(|changes| &changes.touched).copied()
+    fn vanished(&self) -> impl Iterator<Item = Slot> {
+        self.changes.iter().flat_map(|changes| &changes.vanished).copied()
     }
 
     fn weight_changes(&self) -> impl Iterator<Item = WeightChange> {

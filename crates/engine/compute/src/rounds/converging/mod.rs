@@ -242,8 +242,7 @@ impl<P: ConvergingProgram> OpenEnded for Converging<P> {
         }
         // A history has a change in the last round only if some earlier superstep has counted it.
         if self.restless.get() > 0 {
-            let vanished = partition.touched().filter(|&slot| !partition.exists(slot));
-            let restless = vanished.filter(|&slot| !is_created(slot) && self.is_restless(slot)).count();
+            let restless = partition.vanished().filter(|&slot| self.is_restless(slot)).count();
             self.restless_change = (restless as u64).wrapping_neg();
         }
 
