@@ -17,7 +17,7 @@ A round has three phases around its exchange: compute and send, store, and use u
 | Where digests live | In front of the activity; or in a table of the program's | **A table.** The store then knows no program, and several can have digests. |
 | What a new mirror holds | Zeros, with its backfill as a second change; or the backfill first | **The backfill first.** Edits use up margins after the exchange of round 0, and not before it. Zeros would have used up `fraud`'s margins twice for each new cut tie, and shown programs values that no vertex ever had. For the same reason a created neighbour comes in each round as a tie that arrives. |
 | The bit for zeros with several programs | One bit for all; or one program's | **The first program that has few values.** Others look up every neighbour. |
-| Values that look alike | | A change to or from zero is always told. Otherwise a backfill could make a mirror loud without its readers' bits. The probe found nothing else, since this was seen on paper first; the planted bug shows that it would have. |
+| Values that look alike | | A change to or from zero is always told. Otherwise a backfill could make a mirror loud without its readers' bits.  |
 | The seal on values | A CRC for a row; or for each value | **Each value.** A neighbour is read for one round, and checking a whole row would make a program of many rounds quadratic. It costs `fraud` 24 bytes a slot. |
 | Exchanges | | The differences of common neighbours, the answers about handsets and the backfills of former hubs share one exchange after round 0. The paged core makes up to three. |
 | Converging programs and triangles | Port them to lanes; or a view by slots | **A view,** `rounds/view.rs`, which both cores implement. They run on one thread, and their code is written once. |
@@ -42,18 +42,24 @@ At 4M subscribers `suspicion` computed for 7.6 µs on one worker and 7.9 on four
 
 ## Each lever
 
-LEVERS
+The study measured digests, the bit for zeros and quiet neighbours in its prototype. They were not measured again one by one.
+
+| Lever | Gain |
+|---|---|
+| Using up all rounds' margins in one loop, with a copy of it for two rows of zeros | Not seen apart: the build changed with it, and an update went from 55,700 instructions in all to 55,300 |
+| Shared handsets by a hash, their users' pages edited in place, each loud neighbour resolved once, and an unrolled CRC | 55,300 to 53,300, with some of the applier's changes |
 
 ## Where the time goes
 
 At 4M subscribers, a fifth of an update's CPU is the program: its features, trees and digest. The loop around it is 15%, and half of that is spent waiting to issue prefetches, at about 15 lines a computation.
 Counting common neighbours is a third of a full run, since each triangle is found from all three sides. The paged core directs its pairs and finds each once. That was not ported: loading an import takes six times as long as its full run.
 
-Not built: sending only an id when a value repeats the round before. The paged core does, and it is the likely reason why its full run of `fraud` on several workers is quicker.
+Not built: sending only an id when a value changes to that of the round before. The paged core does, so a dense program sends more bytes on lanes.
 
 ## How it is tested
 
 `lanes/rounds/tests/` draws histories on 1 to 5 workers of 1 to 5 lanes, with moves, windows, hubs that come and go, and both limits for triangles. Its probe hashes all that a program can see, and every superstep is held against a plain run. 1,000 seeds passed.
 Of 20 planted bugs they caught 17. Random moves leave a mirror of every large vertex on every worker, so the other three needed a history written by hand.
 
-They missed one real bug, which the test kit found: in round 0 a mirror still lists the vertices whose ties with it have gone, and a converging program then published a row for a vertex that had vanished.
+They missed two real bugs, both in the view by slots. The simulator found that a vertex which came and went within one superstep passed for vanished, since the two cores meant different things by *created*. So a stale history made a program wrong about having converged.
+The test kit found that in round 0 a mirror still lists the vertices whose ties with it have gone, and a converging program then published a row for a vertex that had vanished.
