@@ -103,6 +103,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [common-neighbours](common-neighbours.md) | Counting the triangles at each edge pair in a byte, and remembering cleared numbers |
 | [converging](converging.md) | Programs that run until nothing changes, triangles at hubs, and both against differential dataflow's loops |
+| [lanes-rounds](lanes-rounds.md) | Any program on the new core: where margins, digests and mirrors' values live, and what each program costs there |
 | [suspicion](suspicion.md) | A learned score: its quality against its cost, and where it fails |
 | [score-cost](score-cost.md) | Why the learned score was late, who it need not score, and the shapes of calls that cost it most |
 | [training](training.md) | A learned score that travels: its generator, learning from flags, real labels, and dense rings |
