@@ -29,6 +29,7 @@ use crate::holes::{Finding, Holes};
 use crate::inserts::{CallWriter, Entry, Outcome, batch_ranges, extend_runs};
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
+use crate::parallel::map_beside;
 use crate::probe::Probe;
 use crate::progress::Progress;
 use crate::record_ids::{RecordIds, ensure_used_by_letters};
@@ -102,7 +103,7 @@ impl<'a> Follower<'a> {
         let joined = group.choose(&places(&ledger, &topic, claimed).await?).await?;
         let ids = RecordIds::find(feed, &ledger, topic_id, claimed).await?;
         let (notifier, rebalances) = watch::channel(());
-        let consumer = feed.kafka.consumer(&joined, Rebalances(notifier))?;
+        let consumer = feed.kafka.consumer(&joined, notifier)?;
         Ok(Self {
             feed,
             figures,
@@ -348,7 +349,11 @@ impl<'a> Follower<'a> {
         let sources =
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
         let (mut entries, mut places) = (Vec::new(), BTreeMap::new());
-        for Served { record, .. } in served {
+        let servers = BTreeSet::from_iter(served.iter().map(|it| it.broker));
+        let ids = &self.ids;
+        let read = |Served { record, .. }: &Served| ids.entry(record, &sources[&record.partition()]);
+        let (read, is_of_this_topic) = block_in_place(|| map_beside(served, read, || self.is_of_this_topic(&servers)));
+        for (Served { record, .. }, entry) in served.iter().zip(read) {
             let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
             let progress = progress_of(partitions, partition);
             if offset < progress.read_below() {
@@ -357,13 +362,12 @@ impl<'a> Follower<'a> {
             }
             progress.note_record(offset);
             places.entry(partition).or_insert(offset);
-            let entry = self.ids.entry(record, &sources[&partition]);
             let is_own = entry.source == sources[&partition];
             progress.has_rows |= is_own && entry.has_rows();
             entries.push(Entry { is_among_rows: is_own && progress.has_rows, ..entry });
         }
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
-        if !self.is_of_this_topic(&BTreeSet::from_iter(served.iter().map(|it| it.broker)))? {
+        if !is_of_this_topic? {
             return Ok(false);
         }
         self.scrutiny.admit(entries.iter().map(|it| &it.contents), &places).await?;

@@ -1,4 +1,4 @@
-//! Unpacking gzip for Kafka's library, with the limit that the library keeps only for zstd.
+//! Unpacking gzip for Kafka's library, with a limit that the library does not keep.
 //!
 //! The library's own function takes whatever a batch unpacks to, which may be a thousand times its size. It is alone in
 //! its object file, so the linker leaves that out once this one has its name. A batch that is refused here is one that
@@ -26,6 +26,10 @@ pub(crate) fn limit_as(config: &ClientConfig) {
     UNPACKED_BYTES_MAX.store(bytes.unwrap_or(LIBRARYS_DEFAULT_BYTES), Ordering::Relaxed);
 }
 
+pub(crate) fn unpacked_bytes_max() -> u64 {
+    UNPACKED_BYTES_MAX.load(Ordering::Relaxed)
+}
+
 /// Returns memory that the library frees, and sets its length. It returns null for a batch that is damaged or too large.
 ///
 /// # Safety
@@ -37,7 +41,7 @@ unsafe extern "C" fn rd_gz_decompress(packed: *const c_void, packed_length: c_in
     let Ok(packed_length @ 1..) = usize::try_from(packed_length) else { return null_mut() };
     // SAFETY: the caller vouches for it.
     let packed = unsafe { std::slice::from_raw_parts(packed.cast::<u8>(), packed_length) };
-    let (limit, mut plain) = (UNPACKED_BYTES_MAX.load(Ordering::Relaxed), Vec::new());
+    let (limit, mut plain) = (unpacked_bytes_max(), Vec::new());
     let mut decoder = MultiGzDecoder::new(packed).take(limit.saturating_add(1));
     // The beginning is kept, which as a rule is all. The rest is only measured, until it is known to fit.
     let measured = decoder
@@ -68,7 +72,7 @@ unsafe extern "C" fn rd_gz_decompress(packed: *const c_void, packed_length: c_in
 mod tests {
     #[test]
     fn the_library_is_the_one_whose_private_function_was_replaced() {
-        let advice = "compare `rd_gz_decompress` with the new library's rdgz.c";
+        let advice = "compare this and zstd.rs with the new library's rdgz.c and rdkafka_zstd.c";
         assert!(rdkafka::util::get_rdkafka_version().1.starts_with("2.16."), "{advice}");
     }
 }

@@ -20,7 +20,8 @@ use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use crate::{Error, gzip, prefetch};
+use crate::prefetch::{self, LargeFetches};
+use crate::{Error, gzip};
 
 /// How long a question to Kafka may take.
 pub(crate) const QUESTION_LIMIT: Duration = Duration::from_secs(30);
@@ -64,14 +65,18 @@ pub struct Kafka {
 }
 
 impl Kafka {
-    pub(crate) fn consumer<C: ConsumerContext + 'static>(
+    /// A member of a group, which tells of each change in its partitions. See [`LargeFetches`] for where it may be used.
+    pub(crate) fn consumer(
         &self,
         group: &str,
-        context: C,
-    ) -> Result<Arc<StreamConsumer<C>>, Error> {
+        changes: watch::Sender<()>,
+    ) -> Result<Arc<StreamConsumer<Rebalances>>, Error> {
+        let large_fetches = LargeFetches::allow();
+        let fetches = if large_fetches.is_some() { LargeFetches::SETTINGS } else { &[] };
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
-        let tuned = [CONSUMER_TUNED, &[("session.timeout.ms", "10000")]].concat();
+        let tuned = [CONSUMER_TUNED, fetches, &[("session.timeout.ms", "10000")]].concat();
         let fixed = [CONSUMER_FIXED, GROUP_MEMBER_FIXED, &[("group.id", group)]].concat();
+        let context = Rebalances { changes, _large_fetches: large_fetches };
         Ok(with_failover(self.consumer_config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
 
@@ -199,7 +204,11 @@ impl ClientContext for ProducerLog {
 }
 
 /// Tells of each change in the partitions that a consumer has. That happens only while its stream is being polled.
-pub(crate) struct Rebalances(pub(crate) watch::Sender<()>);
+pub(crate) struct Rebalances {
+    changes: watch::Sender<()>,
+    /// A context outlives its client's threads.
+    _large_fetches: Option<LargeFetches>,
+}
 
 impl ClientContext for Rebalances {
     /// A new group has no place, which the library reports as an error. The feed then gives it one.
@@ -212,7 +221,7 @@ impl ClientContext for Rebalances {
 
 impl ConsumerContext for Rebalances {
     fn post_rebalance(&self, _: &BaseConsumer<Self>, _: &Rebalance<'_>) {
-        self.0.send_replace(());
+        self.changes.send_replace(());
     }
 }
 
@@ -353,7 +362,7 @@ fn is_lasting(error: &KafkaError) -> bool {
     use RDKafkaErrorCode as Code;
     let code = error.rdkafka_error_code();
     is_unreadable_batch(error)
-        || matches!(code, Some(Code::NotImplemented | Code::LogTruncation))
+        || matches!(code, Some(Code::NotImplemented | Code::LogTruncation | Code::CriticalSystemResource))
         || matches!(code, Some(Code::GroupAuthorizationFailed | Code::TopicAuthorizationFailed))
         || matches!(error, KafkaError::MessageConsumptionFatal(_))
 }

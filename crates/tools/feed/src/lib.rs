@@ -18,6 +18,7 @@ mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
+mod parallel;
 mod prefetch;
 mod probe;
 mod progress;
@@ -29,6 +30,7 @@ mod scrutiny;
 mod succession;
 mod topic;
 mod walker;
+mod zstd;
 
 use std::time::{Duration, Instant};
 
