@@ -8,7 +8,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `routes` | One handler for each route, and the role that it needs |
-//! | `server` | Accepting connections, and the middleware that every request passes |
+//! | `server` | Accepting connections, the middleware that every request passes, and the fast path of screenings |
 //! | `state` | The owners of all state, from which a handler extracts those that it needs |
 //! | `reads`, `writes` | Floors, pins and the forms of results; whether a write may be logged, and logging it |
 //! | `status`, `security`, `http` | Metrics and the timeline; tokens and the audit log; taking requests apart |
@@ -115,7 +115,7 @@ impl Gateway {
             failure = self.state.follow_cluster(admission) => failure,
             never = cluster::arrivals::keep_ticking(self.state.cluster()) => match never {},
             never = self.state.security().run() => match never {},
-            never = server::serve(listener, self.tls.clone(), self.state.security(), router) => match never {},
+            never = server::serve(listener, self.tls.clone(), &self.state, router) => match never {},
         }
     }
 }

@@ -168,6 +168,14 @@ pub const OVERLOAD_WINDOW: Duration = Duration::from_millis(100);
 pub const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// The memory for scores, unless the settings say otherwise. It holds 89 million that are above 0.
 pub const SCREENING_BYTES: u64 = 1 << 30;
+/// A connection moves to the fast path after so many like screenings in a row. Moving there and back costs about as much.
+pub const STREAK_MIN: u32 = 4;
+/// The room for a request there,
+pub const FAST_HEAD_BYTES_MAX: usize = 2 << 10;
+/// the headers that it may have,
+pub const FAST_HEADERS_MAX: usize = 24;
+/// and the answers that are sent together.
+pub const FAST_ANSWER_BYTES_MAX: usize = 8 << 10;
 
 /// Connections that have shown no token.
 pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;
@@ -183,6 +191,8 @@ pub const HTTP2_HEAD_BYTES_MAX: u32 = 32 << 10;
 pub const HTTP2_STREAMS_MAX: u32 = 256;
 /// How long a client may take none of its answer.
 pub const SEND_STALL_LIMIT: Duration = Duration::from_secs(30);
+/// How long a small answer may yet take once its stream of HTTP/2 is to be closed, before the whole connection is.
+pub const HTTP2_CLOSING_LIMIT: Duration = Duration::from_secs(1);
 /// An answer up to this size is bounded well enough by the number of connections.
 pub const SMALL_ANSWER_BYTES_MAX: u64 = 4 << 10;
 /// How long a client may take over the whole of a larger one, streams aside.

@@ -20,7 +20,7 @@ pub const ROLES: [Role; 5] = [Role::Monitor, Role::Reader, Role::Analyst, Role::
 pub struct Site {
     pub cluster: Cluster,
     tokens: [String; 5],
-    _secrets: TempDir,
+    secrets: TempDir,
 }
 
 impl Site {
@@ -30,13 +30,17 @@ impl Site {
         let tokens = ROLES.map(|role| issue_token(&file, &role.to_string(), role).unwrap());
         std::fs::write(&settings, format!("[gateway]\ntokens = {file:?}")).unwrap();
         let cluster = Cluster::start(BINARY, &[options, &["--config", settings.to_str().unwrap()]].concat());
-        let site = Self { cluster, tokens, _secrets: secrets };
+        let site = Self { cluster, tokens, secrets };
         site.await_position(0).await;
         site
     }
 
     pub fn token(&self, role: Role) -> &str {
         &self.tokens[ROLES.iter().position(|known| *known == role).unwrap()]
+    }
+
+    pub fn revoke_all(&self) {
+        std::fs::write(self.secrets.path().join("tokens"), "").unwrap();
     }
 
     /// It uses both gateways.

@@ -17,6 +17,7 @@ mod conditional_marks;
 mod corrupt_memory;
 mod edited_files;
 mod every_route;
+mod fast_path;
 mod feed_ids;
 mod feeds;
 mod files;

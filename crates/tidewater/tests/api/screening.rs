@@ -200,3 +200,28 @@ async fn it_takes_a_reader_and_is_counted_in_the_audit_file() {
         |line: &str| line.contains(r#""who":"reader""#) && line.contains(r#""GET /v1/screen/{id}","requests":1,"#);
     eventually("it is counted", async || std::fs::read_to_string(&audit).unwrap().lines().any(is_counted)).await;
 }
+
+#[tokio::test]
+async fn a_token_is_not_slowed_because_the_gateway_must_ask_the_workers() {
+    let folder = tempfile::tempdir().unwrap();
+    let [file, settings] = ["tokens", "settings"].map(|name| folder.path().join(name));
+    let token = tidewater_gateway::issue_token(&file, "switch", Role::Reader).unwrap();
+    std::fs::write(
+        &settings,
+        format!("[gateway]\ntokens = {file:?}\ntoken_request_rate = 1\nscreening_memory = \"0B\""),
+    )
+    .unwrap();
+    let cluster =
+        Cluster::start(BINARY, &["--workers", "1", "--programs", "suspicion", "--config", settings.to_str().unwrap()]);
+    let screen = async |query: &str| {
+        let path = format!("/v1/screen/7?wait_ms=120000{query}");
+        assert_eq!(Reply::to(request(&cluster, Method::GET, &path).bearer_auth(&token)).await.status, 200);
+    };
+    screen("").await;
+    // As screenings they take the token 5 s, and as whole requests 100.
+    let screening = futures::future::join_all((0..50).map(async |_| {
+        screen("").await;
+        screen("&program=suspicion").await;
+    }));
+    tokio::time::timeout(Duration::from_secs(40), screening).await.unwrap();
+}

@@ -221,6 +221,40 @@ async fn tokens_share_a_connection_of_http_2_and_a_revoked_one_loses_only_its_ow
 }
 
 #[tokio::test]
+async fn a_stream_of_http_2_counts_as_a_connection_until_its_answer_has_been_read() {
+    let guarded = Guarded::start().await;
+    let (url, mut unread) = (format!("{}/v1/screen/7", guarded.cluster.gateways()[0]), Vec::new());
+    // Ten connections have more streams than a token may, and each has room for one byte of its answer.
+    for _ in 0..10 {
+        let http = guarded.any_http().http2_initial_stream_window_size(1).build().unwrap();
+        for _ in 0..250 {
+            let answer = http.get(&url).bearer_auth(&guarded.tokens[0]).send().await.unwrap();
+            if answer.status() == 429 {
+                assert!(unread.len() > 2000 && answer.text().await.unwrap().contains("connections"));
+                drop(unread);
+                let is_answered = async || {
+                    Reply::to(guarded.request(Method::GET, "/v1/screen/7", &guarded.tokens[0])).await.status == 200
+                };
+                return eventually("there is room again", is_answered).await;
+            }
+            unread.push(answer);
+        }
+    }
+    panic!("a token has left {} answers unread", unread.len());
+}
+
+#[tokio::test]
+async fn screenings_go_on_under_tls_as_their_connection_moves_to_the_fast_path_and_back() {
+    let guarded = Guarded::start().await;
+    let (http, url) = (guarded.http(), &guarded.cluster.gateways()[0]);
+    for id in 0..100 {
+        let number = if id % 10 == 9 { "anonymous".into() } else { id.to_string() };
+        let reply = Reply::to(http.get(format!("{url}/v1/screen/{number}")).bearer_auth(&guarded.tokens[0])).await;
+        assert!(if id % 10 == 9 { reply.status == 400 } else { reply.json()["id"] == id }, "{}", reply.text());
+    }
+}
+
+#[tokio::test]
 async fn without_tokens_a_gateway_answers_to_no_other_name_in_http_2_either() {
     let secrets = TempDir::new().unwrap();
     make(secrets.path(), &["certificates", "--out", "."]);

@@ -92,6 +92,14 @@ impl Screener {
         Ok(Answer { stamp, layout, value })
     }
 
+    /// Whether this is the program whose scores the tables are meant to have.
+    pub fn keeps(&self, program: &str) -> bool {
+        self.reader.0.selector.view().latest().is_none_or(|latest| {
+            ScoreColumn::kept(latest.layout())
+                .is_some_and(|kept| latest.layout().program(program) == Some(kept.program))
+        })
+    }
+
     /// For gauges.
     pub fn figures(&self) -> ScreeningFigures {
         let mut figures = ScreeningFigures::default();

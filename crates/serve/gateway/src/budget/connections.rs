@@ -105,7 +105,7 @@ impl Connection {
     /// An entry for one of its streams, which counts as another connection.
     pub fn open_stream(self: &Arc<Self>) -> Self {
         let mut stream = self.all.admit(self.address);
-        (stream.place, stream.carrier) = (Arc::clone(&self.place), Some(Arc::clone(self)));
+        stream.carrier = Some(Arc::clone(self));
         stream
     }
 

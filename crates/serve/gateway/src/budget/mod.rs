@@ -176,7 +176,7 @@ impl Account {
         self.requests.admit(self.request_cost).await;
     }
 
-    /// The same for a screening, which costs less unless it [asks a home](Self::charge_read_at_home).
+    /// The same for a screening, which costs less unless it [makes a home be asked](Self::charge_read_at_home).
     pub async fn admit_screening(&self) {
         let cost = if matches!(self.holder, Holder::Anonymous(_)) { self.request_cost } else { self.screening_cost() };
         if !self.requests.try_charge(cost, RATE_BURST) {

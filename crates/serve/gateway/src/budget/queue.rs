@@ -104,14 +104,22 @@ impl Place {
     /// Counts a request as it begins, and refuses it if it may be shed and should be.
     pub async fn admit(&self, may_shed: bool) -> Result<(), Refusal> {
         self.queue.begun.fetch_add(1, Relaxed);
-        while self.queue.is_too_long() && may_shed {
+        if self.queue.is_too_long() && may_shed {
+            Box::pin(self.shed_if_overloaded()).await?;
+        }
+        Ok(())
+    }
+
+    /// Refuses a request that has been counted, if it should be shed.
+    pub async fn shed_if_overloaded(&self) -> Result<(), Refusal> {
+        while self.queue.is_too_long() {
             let now = Instant::now();
             let paused_until = self.refused_at.lock().map(|at| at + REFUSAL_PAUSE).filter(|&until| until > now);
             let Some(until) = paused_until else {
                 *self.refused_at.lock() = Some(now);
                 return Err(Refusal::busy("this gateway has more reads than it can answer in time"));
             };
-            Box::pin(tokio::time::sleep_until(until.into())).await;
+            tokio::time::sleep_until(until.into()).await;
         }
         Ok(())
     }

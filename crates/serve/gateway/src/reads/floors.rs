@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{FromRef, FromRequestParts};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewater_api::Wanted;
@@ -26,6 +25,19 @@ pub struct Asked {
 }
 
 impl Asked {
+    /// `has_floor` says whether the request has a `min_superstep`.
+    pub fn new(cluster: Arc<Cluster>, wanted: Wanted, has_floor: bool) -> Result<Self, Refusal> {
+        if wanted.wait() > WAIT_MAX {
+            return Err(Refusal::malformed(format!("wait_ms may be at most {}", WAIT_MAX.as_millis())));
+        }
+        Ok(Self { cluster, wanted, has_floor })
+    }
+
+    /// What it wants by itself.
+    pub fn wanted(&self) -> Wanted {
+        self.wanted
+    }
+
     /// The read gets the common floor unless it has its own, or `names_superstep` in another way.
     pub async fn floored_unless(self, names_superstep: bool) -> Result<Wanted, Refusal> {
         let Self { cluster, wanted, has_floor } = self;
@@ -61,19 +73,12 @@ where
             min_superstep: Option<u64>,
         }
         let Query(wanted) = Query::<Wanted>::from_request_parts(parts, state).await?;
-        if wanted.wait() > WAIT_MAX {
-            return Err(Refusal::new(
-                StatusCode::BAD_REQUEST,
-                format!("wait_ms may be at most {}", WAIT_MAX.as_millis()),
-            ));
-        }
         let Query(Floor { min_superstep }) = Query::from_request_parts(parts, state).await?;
-        let cluster: Arc<Cluster> = FromRef::from_ref(state);
-        let wanted = match named_write(&parts.headers)? {
-            Some(write) => Box::pin(ensure_logged(&cluster, write, wanted)).await?,
-            None => wanted,
-        };
-        Ok(Self { cluster, wanted, has_floor: min_superstep.is_some() })
+        let mut asked = Self::new(FromRef::from_ref(state), wanted, min_superstep.is_some())?;
+        if let Some(write) = named_write(&parts.headers)? {
+            asked.wanted = Box::pin(ensure_logged(&asked.cluster, write, wanted)).await?;
+        }
+        Ok(asked)
     }
 }
 

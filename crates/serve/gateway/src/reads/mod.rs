@@ -7,6 +7,7 @@ pub mod numbers;
 pub mod past;
 pub mod pins;
 pub mod rings;
+pub mod screening;
 pub mod table;
 pub mod verdict;
 pub mod view;

@@ -21,6 +21,8 @@ use crate::parse::Doubt;
 use crate::refusal::Refusal;
 use crate::writes::LEADER_LIMIT;
 
+const ESCAPED_PLUS: &str = "%2B";
+
 /// The subscriber in a route's path.
 pub struct Id(pub VertexId);
 
@@ -107,6 +109,20 @@ pub fn read(numbering: Numbering, text: &str) -> Result<Reading, Refusal> {
         return Err(Refusal::malformed(format!("a number is written in at most {WRITTEN_NUMBER_BYTES_MAX} bytes")));
     }
     Ok(numbering.read(text.trim().as_bytes(), None))
+}
+
+/// Whether a segment of a path is a number that needs no decoding, but for a leading plus.
+pub fn is_plain(segment: &str) -> bool {
+    let digits = segment.strip_prefix("id:").or_else(|| segment.strip_prefix(ESCAPED_PLUS)).unwrap_or(segment);
+    !segment.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'+')
+}
+
+/// Reads a segment of a path, if it [is plain](is_plain).
+pub fn read_plain(numbering: Numbering, segment: &str) -> Option<Result<Reading, Refusal>> {
+    is_plain(segment).then(|| match segment.strip_prefix(ESCAPED_PLUS) {
+        Some(digits) => read(numbering, &format!("+{digits}")),
+        None => read(numbering, segment),
+    })
 }
 
 pub async fn is_in_graph(cluster: &Cluster, id: VertexId, wanted: Wanted) -> Result<bool, Refusal> {

@@ -26,8 +26,6 @@ use crate::security::with_role;
 use crate::server::{Answerer, SCREENING, SINGLE_READ, front};
 use crate::state::GatewayState;
 
-const ESCAPED_PLUS: &str = "%2B";
-
 /// All of a gateway's routes.
 pub struct Dispatcher {
     state: GatewayState,
@@ -58,19 +56,17 @@ impl Dispatcher {
         let state = &self.state;
         let (mut parts, _) = request.into_parts();
         let id = Dialled::of(self.number(&parts.uri)?)?;
-        let account = Extension(parts.extensions.remove().expect("every request is metered"));
+        let caller = Extension(parts.extensions.remove().expect("it has been let through"));
+        let connection = Extension(parts.extensions.remove().expect("the server says on which connection it came"));
         let choice = Query::from_request_parts(&mut parts, state).await?;
         let asked = Asked::from_request_parts(&mut parts, state).await?;
         drop(parts);
-        screen::screen(State(Arc::from_ref(state)), account, id, choice, asked).await
+        screen::screen(State(Arc::from_ref(state)), caller, connection, id, choice, asked).await
     }
 
     fn number(&self, uri: &Uri) -> Result<Reading, Refusal> {
         let (_, number) = shortcut(uri).unwrap_or_default();
-        match number.strip_prefix(ESCAPED_PLUS) {
-            Some(digits) => numbers::read(self.state.numbering(), &format!("+{digits}")),
-            None => numbers::read(self.state.numbering(), number),
-        }
+        numbers::read_plain(self.state.numbering(), number).expect("only such a number takes the shortcut")
     }
 
     /// Passes a request through the middleware of a reader's route.
@@ -104,6 +100,5 @@ impl Answerer for Dispatcher {
 fn shortcut(uri: &Uri) -> Option<(&'static str, &str)> {
     let of_route = |route: &'static str| Some((route, uri.path().strip_prefix(route.strip_suffix("{id}")?)?));
     let (route, number) = of_route(SCREENING).or_else(|| of_route(SINGLE_READ))?;
-    let digits = number.strip_prefix("id:").or_else(|| number.strip_prefix(ESCAPED_PLUS)).unwrap_or(number);
-    (!number.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'+')).then_some((route, number))
+    numbers::is_plain(number).then_some((route, number))
 }

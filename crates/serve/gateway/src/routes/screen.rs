@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewater_api::{Screening, Stamped, Wanted};
-use tidewater_frontend::Answer;
 use utoipa::IntoParams;
 
-use crate::budget::Account;
+use crate::budget::connections::Connection;
 use crate::cluster::Cluster;
 use crate::http::Query;
-use crate::limits::Resource;
 use crate::reads::floors::Asked;
 use crate::reads::numbers::Dialled;
+use crate::reads::screening;
 use crate::refusal::Refusal;
-use crate::stamps::stamped;
+use crate::security::Caller;
+use crate::stamps::stamp_headers;
 
 /// Which score.
 #[derive(Deserialize, IntoParams)]
@@ -36,23 +36,12 @@ pub struct Choice {
 )]
 pub async fn screen(
     State(cluster): State<Arc<Cluster>>,
-    Extension(account): Extension<Arc<Account>>,
+    Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
     Dialled(id): Dialled,
     Query(Choice { program }): Query<Choice>,
     asked: Asked,
 ) -> Result<Response, Refusal> {
-    let (program, wanted) = (program.as_deref(), asked.with_floor_alone().await?);
-    let screener = cluster.screener(wanted.wait()).await?;
-    let from_memory =
-        cluster.read(wanted, async |_, wanted| Ok(screener.screen_from_memory(id, program, wanted).await));
-    let at_home = async {
-        account.charge_read_at_home();
-        let _waiting = cluster.is_yet_to_come(wanted).then(|| account.take(Resource::Waits, 1)).transpose()?;
-        cluster.read(wanted, |_, wanted| screener.screen_at_home(id, program, wanted)).await
-    };
-    let Answer { stamp, layout: _, value: score } = match from_memory.await? {
-        Some(answer) => answer,
-        None => Box::pin(at_home).await?,
-    };
-    Ok(stamped(stamp, Screening { id, score: score.value, scored: score.is_scored }))
+    let answer = screening::screen(&cluster, &caller.account, &connection.place, id, program.as_deref(), asked).await?;
+    Ok((stamp_headers(answer.superstep, answer.cutoff), Extension(caller), Json(answer)).into_response())
 }

@@ -159,6 +159,16 @@ impl Drop for AwaitedMarks<'_> {
     }
 }
 
+/// One caller's requests to a route whose policy is to count them.
+pub struct RequestCounter(Subject);
+
+impl RequestCounter {
+    pub fn new(caller: &Caller, (method, path): Route<'_>) -> Self {
+        assert_eq!(Policy::of(path, Role::Reader), Policy::Counted);
+        Self(Subject::new(caller, Activity::Requests(format!("{method} {path}"))))
+    }
+}
+
 impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
@@ -232,6 +242,12 @@ impl AuditLog {
             Instant::now(),
         );
         Ok(response)
+    }
+
+    /// Counts a request that has been answered without [`Self::around`].
+    pub fn count_request(&self, counter: &RequestCounter, answer_bytes: u64) {
+        let now = Instant::now();
+        self.counts.lock().add(&counter.0, Count { times: 1, bytes: answer_bytes }, now);
     }
 
     /// Counts a request that was refused for its token. `who` is nobody if that was missing or unknown.

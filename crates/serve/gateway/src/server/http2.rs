@@ -3,13 +3,14 @@
 //! Every budget that binds a connection binds a stream too, since each is given a [`Connection`] of its own. So streams
 //! count against their token's share, strangers' are evicted, and a revoked token's are broken off while the others go on.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::header::HOST;
+use axum::response::Response;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper::body::Incoming;
 use hyper::rt::Executor;
@@ -23,7 +24,9 @@ use tokio::time::{sleep, timeout};
 
 use super::Answerer;
 use crate::budget::connections::{Connection, Peer};
-use crate::limits::{HEAD_LIMIT, HTTP2_HEAD_BYTES_MAX, HTTP2_STREAMS_MAX, SEND_STALL_LIMIT};
+use crate::limits::{
+    HEAD_LIMIT, HTTP2_CLOSING_LIMIT, HTTP2_HEAD_BYTES_MAX, HTTP2_STREAMS_MAX, SEND_STALL_LIMIT, SMALL_ANSWER_BYTES_MAX,
+};
 
 tokio::task_local! {
     /// The stream that this task serves.
@@ -34,6 +37,21 @@ struct Stream {
     connection: Arc<Connection>,
     /// Since when a part of its answer has waited for the client to make room.
     stalled_since: Mutex<Option<Instant>>,
+    /// It has a receiver for as long as a small answer has not been sent.
+    unsent: watch::Sender<()>,
+}
+
+/// A small answer. hyper is done with its stream once the client has room for the first byte, and then only the number of
+/// streams bounds it. So the stream goes on counting until this is dropped.
+struct Unsent {
+    bytes: Bytes,
+    _held: watch::Receiver<()>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Gives each stream a task, and ends that when the stream is to be closed.
@@ -72,7 +90,7 @@ async fn answer(
     router: Arc<impl Answerer>,
     peer: Peer,
     mut request: Request<Incoming>,
-) -> Result<axum::response::Response, Infallible> {
+) -> Result<Response, axum::Error> {
     let stream = STREAM.with(Arc::clone);
     // A gateway without tokens answers only to its own name, which HTTP/2 gives apart from the headers.
     if let Some(host) = request.uri().authority().and_then(|authority| authority.as_str().parse().ok()) {
@@ -80,23 +98,46 @@ async fn answer(
     }
     request.extensions_mut().insert(peer);
     request.extensions_mut().insert(Arc::clone(&stream.connection));
-    let response = router.answer(request.map(Body::new)).await;
-    Ok(response.map(|body| stream.watch(body)))
+    let (head, body) = router.answer(request.map(Body::new)).await.into_parts();
+    Ok(Response::from_parts(head, stream.watch(body).await?))
 }
 
 impl Stream {
     /// The next part of a body is asked for only when the last has been sent, so the time in between is the client's.
-    fn watch(self: Arc<Self>, body: Body) -> Body {
+    async fn watch(self: Arc<Self>, body: Body) -> Result<Body, axum::Error> {
         *self.stalled_since.lock() = Some(Instant::now());
-        if body.size_hint().exact().is_some() {
-            return body;
+        match body.size_hint().exact() {
+            Some(1..=SMALL_ANSWER_BYTES_MAX) => {
+                let bytes = to_bytes(body, usize::MAX).await?;
+                return Ok(Bytes::from_owner(Unsent { bytes, _held: self.unsent.subscribe() }).into());
+            }
+            Some(_) => return Ok(body),
+            None => {}
         }
         let mut parts = body.into_data_stream();
-        Body::from_stream(stream::poll_fn(move |context| {
+        Ok(Body::from_stream(stream::poll_fn(move |context| {
             let part = parts.poll_next_unpin(context);
             *self.stalled_since.lock() = part.is_ready().then(Instant::now);
             part
-        }))
+        })))
+    }
+
+    /// Runs hyper's work on it, and waits until its answer has been sent, unless it is to be closed first.
+    async fn serve(self: &Arc<Self>, work: impl Future<Output = ()>) {
+        let sending = async {
+            self.connection.place.counting(STREAM.scope(Arc::clone(self), work)).await;
+            self.unsent.closed().await;
+        };
+        tokio::select! {
+            biased;
+            () = self.connection.closed() => {}
+            () = sending => return,
+            () = self.stalled() => {}
+        }
+        // Dropping the work has reset the stream, unless hyper was done with it.
+        if timeout(HTTP2_CLOSING_LIMIT, self.unsent.closed()).await.is_err() {
+            self.connection.close();
+        }
     }
 
     async fn stalled(&self) {
@@ -108,17 +149,11 @@ impl Stream {
 
 impl<Work: Future<Output = ()> + Send + 'static> Executor<Work> for Streams {
     fn execute(&self, work: Work) {
-        let stream =
-            Arc::new(Stream { connection: Arc::new(self.connection.open_stream()), stalled_since: Mutex::default() });
-        let open = self.open.clone();
+        let (connection, (stalled_since, unsent)) = (Arc::new(self.connection.open_stream()), Default::default());
+        let (stream, open) = (Arc::new(Stream { connection, stalled_since, unsent }), self.open.clone());
         open.send_modify(|count| *count += 1);
         tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = stream.connection.closed() => {}
-                () = STREAM.scope(Arc::clone(&stream), work) => {}
-                () = stream.stalled() => {}
-            }
+            stream.serve(work).await;
             open.send_modify(|count| *count -= 1);
         });
     }

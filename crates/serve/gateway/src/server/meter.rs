@@ -35,7 +35,7 @@ pub async fn meter(
     if let Err(refusal) = connection.assign(&account) {
         return ([(CONNECTION, "close")], refusal).into_response();
     }
-    if let Err(refusal) = connection.place.admit(matches!(route, SCREENING | SINGLE_READ | "/v1/rings")).await {
+    if let Err(refusal) = connection.place.admit(matches!(route, SINGLE_READ | "/v1/rings")).await {
         return refusal.into_response();
     }
     // A balancer's probes may share an address with every stranger, and cost less than a refusal would.
@@ -54,10 +54,15 @@ pub async fn meter(
         Ok(_lease) => hold_until_read(answer(request).await, &account, connection).await.into_response(),
         Err(refusal) => refusal.into_response(),
     };
-    if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
+    charge_refusal(&account, response.status());
+    response
+}
+
+/// Charges more for an answer with this status, if it refuses a request for its budget or its rights.
+pub fn charge_refusal(account: &Account, status: StatusCode) {
+    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
         account.charge_requests(REQUESTS_PER_REFUSAL - 1);
     }
-    response
 }
 
 /// Whether it asks for a superstep that is still to come. Every superstep wakes all such requests.

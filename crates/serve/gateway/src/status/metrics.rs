@@ -103,6 +103,11 @@ impl Metrics {
         self.requests.get_or_create(&Outcome { route, status }).observe(took.as_secs_f64());
     }
 
+    /// Where [`Self::note_request`] records those of one route and status, for whoever has many.
+    pub fn request_times(&self, route: String, status: u16) -> Histogram {
+        self.requests.get_or_create(&Outcome { route, status }).clone()
+    }
+
     /// Ends a scrape with this gateway's own figures.
     pub fn conclude(&self, mut text: String) -> Result<String, fmt::Error> {
         encode(&mut text, &self.registry).map(|()| text)

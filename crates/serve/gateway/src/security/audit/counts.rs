@@ -68,12 +68,13 @@ impl Counts {
 
     /// Adds to a count. If it is a new one, it falls due at `first_due`.
     pub fn add(&mut self, subject: &Subject, more: Count, first_due: Instant) {
-        let mut subject = subject.clone();
-        // One holder of a token may have any number of IPv6 addresses.
-        if self.0.len() >= subject.counts_max() && !self.knows(&subject) {
-            subject.from = IpAddr::from([0; 4]);
-        }
-        let (count, _) = self.0.entry(subject).or_insert((Count::default(), first_due));
+        let (count, _) = if let Some(known) = self.0.get_mut(subject) {
+            known
+        } else {
+            // One holder of a token may have any number of IPv6 addresses.
+            let from = if self.0.len() < subject.counts_max() { subject.from } else { IpAddr::from([0; 4]) };
+            self.0.entry(Subject { from, ..subject.clone() }).or_insert((Count::default(), first_due))
+        };
         count.times += more.times;
         count.bytes += more.bytes;
     }
