@@ -7,7 +7,7 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::homes::{BUCKETS, Bucket};
 use tidewater_protocol::results::{BucketSet, Layout, PackedScore, Stamp, Tally};
 
-/// What a score takes: ten bytes, and the room that its bucket keeps for more.
+/// What a score takes: eleven bytes, and the room that its bucket keeps for more.
 pub(super) const SCORE_BYTES: u64 = 12;
 
 /// The scores other than 0 of the first so many buckets. A lookup is a binary search within one bucket, which holds about
@@ -24,8 +24,23 @@ pub(super) struct ScoreTable {
 #[derive(Clone, Default)]
 struct SortedScores {
     ids: Vec<VertexId>,
-    scores: Vec<PackedScore>,
+    scores: Vec<Checked>,
     tally: Tally,
+}
+
+/// A score, and the parity of it and its id. Either may lie in memory for months, and no tally is ever counted again.
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Checked {
+    score: PackedScore,
+    parity: u8,
+}
+
+impl Checked {
+    fn new(id: VertexId, score: PackedScore) -> Self {
+        let value = score.unpack().map_or(u64::MAX, |it| it.value | u64::from(!it.is_scored) << 16);
+        Self { score, parity: (id ^ value).to_le_bytes().into_iter().fold(0, |parity, byte| parity ^ byte) }
+    }
 }
 
 impl ScoreTable {
@@ -70,10 +85,10 @@ impl ScoreTable {
         self.shown = None;
     }
 
-    /// `None` if its bucket is not held.
+    /// `None` if its bucket is not held, or is damaged just there.
     pub(super) fn get(&self, id: VertexId) -> Option<PackedScore> {
         let bucket = self.buckets.get(self.homes.bucket(id))?;
-        Some(bucket.ids.binary_search(&id).map(|place| bucket.scores[place]).unwrap_or_default())
+        Some(bucket.find(id)?.map(|place| bucket.scores[place].score).unwrap_or_default())
     }
 
     pub(super) fn tally(&self, buckets: &BucketSet) -> Tally {
@@ -85,7 +100,11 @@ impl ScoreTable {
     pub(super) fn set(&mut self, id: VertexId, score: PackedScore) {
         self.shown = None;
         let Some(bucket) = self.buckets.get_mut(self.homes.bucket(id)) else { return };
-        let before = bucket.set(id, score);
+        let Some(before) = bucket.set(id, score) else {
+            // Its tally is then wrong, and so it is fetched again.
+            self.count -= std::mem::take(bucket).tally.count;
+            return;
+        };
         bucket.tally.replace(self.layout.epoch.home_key, id, before, score);
         self.count = self.count + u64::from(!score.is_zero()) - u64::from(!before.is_zero());
     }
@@ -97,7 +116,7 @@ impl ScoreTable {
         for &(id, score) in scores {
             if !score.is_zero() && new.ids.last() < Some(&id) && self.homes.bucket(id) == number {
                 new.ids.push(id);
-                new.scores.push(score);
+                new.scores.push(Checked::new(id, score));
                 new.tally += Tally::of(self.layout.epoch.home_key, id, score);
             }
         }
@@ -107,29 +126,40 @@ impl ScoreTable {
 }
 
 impl SortedScores {
-    /// Returns the score that it had.
-    fn set(&mut self, id: VertexId, score: PackedScore) -> PackedScore {
-        let slack = self.ids.len() / 16 + 2;
-        match (self.ids.binary_search(&id), score.is_zero()) {
-            (Ok(place), false) => std::mem::replace(&mut self.scores[place], score),
+    /// Where an id is or would be, unless it may have been misled. A search that a damaged id misleads ends beside that.
+    fn find(&self, id: VertexId) -> Option<Result<usize, usize>> {
+        let found = self.ids.binary_search(&id);
+        let mut met = match found {
+            Ok(place) => place..place + 1,
+            Err(place) => place.saturating_sub(1)..self.ids.len().min(place + 1),
+        };
+        let is_sound = |at: usize| Checked::new(self.ids[at], self.scores[at].score).parity == self.scores[at].parity;
+        met.all(is_sound).then_some(found)
+    }
+
+    /// Returns the score that it had, or `None` if it has met damage.
+    fn set(&mut self, id: VertexId, score: PackedScore) -> Option<PackedScore> {
+        let slack = self.ids.len() / 32 + 2;
+        Some(match (self.find(id)?, score.is_zero()) {
+            (Ok(place), false) => std::mem::replace(&mut self.scores[place], Checked::new(id, score)).score,
             (Ok(place), true) => {
                 if self.ids.capacity() > self.ids.len() + 2 * slack {
                     self.ids.shrink_to_fit();
                     self.scores.shrink_to_fit();
                 }
                 self.ids.remove(place);
-                self.scores.remove(place)
+                self.scores.remove(place).score
             }
             (Err(place), false) => {
                 if self.ids.len() == self.ids.capacity() {
                     self.make_room(slack);
                 }
                 self.ids.insert(place, id);
-                self.scores.insert(place, score);
+                self.scores.insert(place, Checked::new(id, score));
                 PackedScore::default()
             }
             (Err(_), true) => PackedScore::default(),
-        }
+        })
     }
 
     fn make_room(&mut self, more: usize) {
@@ -165,7 +195,7 @@ mod tests {
             let (id, value) = (ids[mix(turn) as usize % ids.len()], (mix(!turn) % 6).saturating_sub(zeros));
             table.set(id, score(value));
             map.insert(id, score(value));
-            let room = table.buckets.iter().map(|bucket| 8 * bucket.ids.capacity() + 2 * bucket.scores.capacity());
+            let room = table.buckets.iter().map(|bucket| 8 * bucket.ids.capacity() + 3 * bucket.scores.capacity());
             assert!(room.sum::<usize>() as u64 <= SCORE_BYTES * table.count() + 120);
         }
         assert!(ids.iter().all(|id| table.get(*id) == Some(map.get(id).copied().unwrap_or_default())));
@@ -178,6 +208,25 @@ mod tests {
         let all = BucketSet::from_iter(0..BUCKETS);
         assert_eq!((loaded.tally(&all), loaded.count()), (table.tally(&all), table.count()));
         assert_eq!(table.count(), map.values().filter(|score| !score.is_zero()).count() as u64);
+    }
+
+    #[test]
+    fn a_changed_bit_never_gives_a_wrong_score() {
+        let mut table = table();
+        table.hold(1);
+        let ids = Vec::from_iter((0..).filter(|&id| table.get(id).is_some()).take(43));
+        let scores = Vec::from_iter(ids.iter().zip(0..).map(|(&id, number)| (id, score(number % 2 * number))));
+        for (place, bit) in itertools::iproduct!(0..21, 0..74) {
+            table.replace(0, &scores);
+            let bucket = &mut table.buckets[0];
+            match bit {
+                ..64 => bucket.ids[place] ^= 1 << bit,
+                _ => bucket.scores[place].score = score((2 * place as u64 + 1) ^ 1 << (bit - 64)),
+            }
+            assert!(scores.iter().all(|&(id, score)| table.get(id).is_none_or(|found| found == score)));
+            ids.iter().for_each(|&id| table.set(id, score(5)));
+            assert!(table.count() < 43, "a table that has met damage must not have its home's tally");
+        }
     }
 
     #[test]
