@@ -64,11 +64,6 @@ pub(crate) mod publish_pins {
     pub(crate) const WHOLE_ACTIVITIES_MAX: usize = 256;
 }
 
-pub(crate) mod publish_scores {
-    /// They take 2 MiB. That is minutes of an ordinary stream, and a gateway needs only as long as it takes to load.
-    pub(crate) const CHANGES_KEPT_MAX: usize = 1 << 17;
-}
-
 pub(crate) mod publish_versions {
     /// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
     pub(crate) const STAGED_MAX: usize = 3;

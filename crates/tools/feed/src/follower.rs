@@ -103,7 +103,7 @@ impl<'a> Follower<'a> {
         let joined = group.choose(&places(&ledger, &topic, claimed).await?).await?;
         let ids = RecordIds::find(feed, &ledger, topic_id, claimed).await?;
         let (notifier, rebalances) = watch::channel(());
-        let consumer = feed.kafka.consumer(&joined, notifier)?;
+        let consumer = feed.kafka.call_consumer(&joined, notifier)?;
         Ok(Self {
             feed,
             figures,

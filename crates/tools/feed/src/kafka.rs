@@ -65,18 +65,30 @@ pub struct Kafka {
 }
 
 impl Kafka {
-    /// A member of a group, which tells of each change in its partitions. See [`LargeFetches`] for where it may be used.
-    pub(crate) fn consumer(
+    pub(crate) fn consumer<C: ConsumerContext + 'static>(
         &self,
         group: &str,
-        changes: watch::Sender<()>,
-    ) -> Result<Arc<StreamConsumer<Rebalances>>, Error> {
+        context: C,
+    ) -> Result<Arc<StreamConsumer<C>>, Error> {
+        self.group_member(group, &[], context)
+    }
+
+    /// The one that reads the calls, and tells of each change in its partitions. See [`LargeFetches`] for where it may be used.
+    pub(crate) fn call_consumer(&self, group: &str, changes: watch::Sender<()>) -> Result<Arc<StreamConsumer<Rebalances>>, Error> {
         let large_fetches = LargeFetches::allow();
         let fetches = if large_fetches.is_some() { LargeFetches::SETTINGS } else { &[] };
+        self.group_member(group, fetches, Rebalances { changes, _large_fetches: large_fetches })
+    }
+
+    fn group_member<C: ConsumerContext + 'static>(
+        &self,
+        group: &str,
+        tuned: &[(&str, &str)],
+        context: C,
+    ) -> Result<Arc<StreamConsumer<C>>, Error> {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
-        let tuned = [CONSUMER_TUNED, fetches, &[("session.timeout.ms", "10000")]].concat();
+        let tuned = [CONSUMER_TUNED, tuned, &[("session.timeout.ms", "10000")]].concat();
         let fixed = [CONSUMER_FIXED, GROUP_MEMBER_FIXED, &[("group.id", group)]].concat();
-        let context = Rebalances { changes, _large_fetches: large_fetches };
         Ok(with_failover(self.consumer_config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
 

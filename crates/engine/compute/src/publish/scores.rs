@@ -12,8 +12,6 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::homes::{BUCKETS, Bucket};
 use tidewater_protocol::results::{BucketSet, Layout, PackedScore, ScoreChanges, ScoreColumn, Stamp, Tally};
 
-use crate::limits::publish_scores::CHANGES_KEPT_MAX;
-
 const PAGE_TALLIES: usize = 128;
 /// Keeping a superstep takes as much memory as so many of its changes.
 const SUPERSTEP_COST: usize = 8;
@@ -42,12 +40,11 @@ struct Change {
 
 impl ScoreLog {
     pub(super) fn new(layout: &Arc<Layout>) -> Self {
-        let empty_page = Arc::new([Tally::default(); PAGE_TALLIES]);
         Self {
             layout: Arc::clone(layout),
             homes: layout.epoch.homes(),
             column: ScoreColumn::kept(layout),
-            tallies: vec![empty_page; BUCKETS / PAGE_TALLIES],
+            tallies: (0..BUCKETS / PAGE_TALLIES).map(|_| Arc::new([Tally::default(); PAGE_TALLIES])).collect(),
             complete_after: None,
             past: RedBlackTreeMapSync::new_sync(),
             past_cost: 0,
@@ -77,7 +74,7 @@ impl ScoreLog {
             return;
         }
         self.recount(id, before, after);
-        if self.present.len() >= CHANGES_KEPT_MAX {
+        if self.present.len() >= changes_max(&self.layout) {
             self.complete_after = None;
         }
         if self.complete_after.is_some() {
@@ -104,7 +101,7 @@ impl ScoreLog {
             self.past_cost += SUPERSTEP_COST + changes.len();
             self.past.insert_mut(superstep, changes);
         }
-        while self.past_cost > CHANGES_KEPT_MAX
+        while self.past_cost > changes_max(&self.layout)
             && let Some((&oldest, changes)) = self.past.first()
         {
             self.past_cost -= SUPERSTEP_COST + changes.len();
@@ -140,12 +137,20 @@ impl ScoreLog {
     }
 }
 
+/// They may take half as much as a program's history, so 2 MiB. That is minutes of an ordinary stream, and a gateway needs
+/// only as long as it takes to load.
+fn changes_max(layout: &Layout) -> usize {
+    layout.epoch.settings.limits.history_bytes_max / 2 / size_of::<Change>()
+}
+
 #[cfg(test)]
 mod tests {
     use tidewater_programs::{Column, Meaning, Schema};
     use tidewater_protocol::epoch::Epoch;
 
     use super::*;
+
+    const CHANGES_KEPT_MAX: usize = 1 << 17;
 
     /// Superstep 1 gives number 0 a score of 1. Each later one gives so many numbers its own number for a score.
     fn log(counts: &[u64]) -> ScoreLog {

@@ -143,12 +143,13 @@ impl SortedScores {
         Some(match (self.find(id)?, score.is_zero()) {
             (Ok(place), false) => std::mem::replace(&mut self.scores[place], Checked::new(id, score)).score,
             (Ok(place), true) => {
-                if self.ids.capacity() > self.ids.len() + 2 * slack {
+                self.ids.remove(place);
+                let before = self.scores.remove(place).score;
+                if self.ids.is_empty() || self.ids.capacity() >= self.ids.len() + 2 * slack {
                     self.ids.shrink_to_fit();
                     self.scores.shrink_to_fit();
                 }
-                self.ids.remove(place);
-                self.scores.remove(place).score
+                before
             }
             (Err(place), false) => {
                 if self.ids.len() == self.ids.capacity() {
