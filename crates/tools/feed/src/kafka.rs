@@ -74,7 +74,11 @@ impl Kafka {
     }
 
     /// The one that reads the calls, and tells of each change in its partitions. See [`LargeFetches`] for where it may be used.
-    pub(crate) fn call_consumer(&self, group: &str, changes: watch::Sender<()>) -> Result<Arc<StreamConsumer<Rebalances>>, Error> {
+    pub(crate) fn call_consumer(
+        &self,
+        group: &str,
+        changes: watch::Sender<()>,
+    ) -> Result<Arc<StreamConsumer<Rebalances>>, Error> {
         let large_fetches = LargeFetches::allow();
         let fetches = if large_fetches.is_some() { LargeFetches::SETTINGS } else { &[] };
         self.group_member(group, fetches, Rebalances { changes, _large_fetches: large_fetches })
