@@ -72,6 +72,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [fencing](fencing.md), [zones](zones.md) | Going on at once without a broker, and without a zone |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
 | [feeds-judged-like-files](feeds-judged-like-files.md) | How a feed finds a misspelt field or a wrong unit before it applies a call, and several calls in one record |
+| [feed-fetches](feed-fetches.md) | How a feed fetches more at a time, and still bounds what zstd can unpack |
 | [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows |
 | [feeds-on-trial](feeds-on-trial.md) | Old letters, short calls in milliseconds, advice about dates, and why a feed waits for an unfinished import |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
@@ -84,7 +85,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [sql-doubts](sql-doubts.md) | SQL on rounded times, dropped calls and caps: bounds, probes, and exact fractions |
 | [sql-tried](sql-tried.md) | A second trial of that: orders, overflow, spans in aggregates, calls without fields, and rules at a cap |
 | [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
-| [screening](screening.md) | Scores in the gateways' memory, shedding, and readers that outlast a stall |
+| [screening](screening.md) | Scores in the gateways' memory, their fast path, shedding, and readers that outlast a stall |
 | [frozen-gateways](frozen-gateways.md) | When a client repeats a request elsewhere |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names |

@@ -56,6 +56,29 @@ These are answers a second, as a share of those with 96 connections, when 3,000 
 **The target of 90% is missed, and shedding has not raised the rate.** A refusal costs what a screening does, and many connections are dear by themselves: bare axum fell to 59% with 1,000.
 What shedding gives is a median of 5 ms where single reads had 147, and a prompt answer to a client that heeds it. Not shedding screenings at all is worth a fair trial.
 
+That trial became the rule: **a screening from memory is never shed.** One that asks a home still is.
+
+## The fast path
+
+Under `bench` a gateway's profile was flat, but 58% of it was outside the kernel: hyper, the middleware, their allocations and their locks. Screenings also shared one queue with writes, and with the task that keeps the table up to date.
+
+| Option | Why not |
+|---|---|
+| Trim the middleware further | No function had more than 2% |
+| Redis's protocol on another port | A second way in, with its own tokens, TLS and budgets |
+| A parser of our own in front of hyper | It would need its own copy of every check, and one odd request would slow its connection for good |
+| **Lend the connection out after four like screenings** | Chosen |
+
+The middleware judges a connection's headers, and the fast path answers only requests with those same headers. Whatever else comes goes back to hyper unread. HTTP/2 has no fast path.
+
+## What a second reader found
+
+- With tokens, screenings that the gateway itself sent to the homes were charged twentyfold, and so held to 12,000 a second just when a worker had failed.
+- A stream of HTTP/2 stopped counting as a connection once its client had room for one byte of the answer. So each connection could leave 256 answers unread. Streams did not count in the queue either.
+- A changed bit in a gateway's table would have been served for ever. Each score now has a byte of parity, which a lookup checks at the entries beside which it ends.
+- The simulated year grew by 650 kB. A home's changes had a bound of their own, which no month reached, and a gateway's emptied buckets kept their room.
+- **Open:** a home reads its whole index for each page of 262,144 scores, one page at a time. With 100 million vertices on a worker, ten gateways would take an estimated several minutes to load, and ask the homes meanwhile.
+
 ## `bench`
 
 A read that was given up dropped its connection, so a stall ran `bench` out of ports. Now a connection waits for its answer, a read that is too late is never sent, and 16 connections are opened at a time.
@@ -66,7 +89,7 @@ Reads over 200 ms old wait behind newer ones, so that a backlog does not delay t
 - **The greedy reader.** Its plain reads alone took the median freshness from 20 to 54 ms, and no other abuse took it above 34. So a read was charged twelvefold once its token had used its whole rate for a second, while the gateway's threads waited for cores.
   The median still went from 22–25 to 56–62 ms: a reader that is itself short of CPU never uses its whole rate. The commit "Charge a greedy reader more while cores are short" has it, and the next takes it back.
 - **`/v1/subscribers` at 25 µs of a worker.** With four homes it is 5 µs at saturation, and 60 at 5,000 a second, where no call is shared. With 100 homes the workers' own 2.5 cores hid the figure. Only waiting for more reads would fill the calls.
-- **A write of one update** costs a gateway 240 µs on the folder's log. It was left for the new log.
+- **A write of one update** costs a gateway 240 µs on the folder's log. On the new one it was 303, in the tests' build, with a flat profile. Each write makes an append, asks the witnesses and is read back, and only writes that the log answers together share a vote.
 
 ## HTTP/2
 
