@@ -122,6 +122,11 @@ export async function get<T>(path: string, query: Query = {}): Promise<T> {
   return decode(await (await send(path, query)).text());
 }
 
+/** Orders something that is no part of a superstep. */
+export async function post(path: string, body: object) {
+  await send(path, {}, body);
+}
+
 /** A floor of 0 would let a gateway that is cut off answer from before what others have shown. */
 const wanted = (): Query => ({
   ...(latestSeen > 0 && { min_superstep: latestSeen }),

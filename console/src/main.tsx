@@ -14,13 +14,14 @@ import { type Live, useFailure, useLive } from "./live";
 import { setRegion } from "./region";
 import { ReviewPage } from "./review/page";
 import { go, linkTo, type Route, route } from "./route";
+import { RulesPage } from "./rules/page";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
 import { warningsOf } from "./warnings";
 import { setWindow } from "./window";
 
 /** The pages beside the investigation, each under the kind of its addresses. */
-const PAGES = { review: "Review", query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
+const PAGES = { review: "Review", rules: "Rules", query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
 
 function Console() {
   const state = useSignal(access);
@@ -91,6 +92,7 @@ function Pages() {
       <div class={status.error ? "pages outdated" : "pages"}>
         {investigation.current && <Investigate at={investigation.current} isHidden={!isInvestigating} />}
         {at.kind === "review" && <ReviewPage />}
+        {at.kind === "rules" && <RulesPage />}
         {at.kind === "query" && <QueryPage sql={at.sql} programs={status.value?.programs ?? []} />}
         {at.kind === "path" && <PathPage key={at.hash} from={at.from} to={at.to} />}
         {at.kind === "cases" && <CasesPage id={at.id} />}

@@ -5,7 +5,7 @@ import type { Id } from "./shapes";
 import { Signal } from "./signal";
 
 export type Address =
-  | { kind: "cluster" | "review" | "start" | "unknown" }
+  | { kind: "cluster" | "review" | "rules" | "start" | "unknown" }
   /** `beside` is a member of the ring that stays on the screen. */
   | { kind: "subscriber"; id: Id; beside?: Id }
   /** A number as anyone may have written it. */
@@ -22,6 +22,7 @@ export type Route = Address & { hash: string; arrival: number };
 function parse(hash: string): Address {
   if (["", "#", "#/"].includes(hash)) return { kind: "start" };
   if (hash === "#/review") return { kind: "review" };
+  if (hash === "#/rules") return { kind: "rules" };
   if (hash === "#/cluster") return { kind: "cluster" };
   const [, label, members] = hash.match(/^#\/ring\/(\d+)(?:\/with\/(\d+(?:,\d+)*))?$/) ?? [];
   if (label) return { kind: "ring", label, members: members?.split(",") ?? [] };

@@ -115,6 +115,14 @@ export interface MarkDetails {
 /** Numbers are in decimal, since any of them may be an id. */
 export type Cell = string | boolean | null;
 
+export interface Rule {
+  name: string;
+  when: string;
+  until: string | null;
+  /** Why it cannot be followed now. */
+  fault?: string;
+}
+
 export interface Rows extends Stamp {
   columns: string[];
   rows: Cell[][];

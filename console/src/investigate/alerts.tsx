@@ -8,6 +8,7 @@ import { Card, Subscriber, toneOf } from "../parts";
 import { useKeptInTab } from "../remembered";
 import { linkToQuery } from "../route";
 import type { Alert, AlertEvent, Interest } from "../shapes";
+import { Signal, useSignal } from "../signal";
 
 const KEPT = 500;
 const FEEDS_KEPT = 8;
@@ -30,6 +31,9 @@ interface Heard {
 
 /** By interest, so that an analyst who returns to one finds its alerts, and is told those in between. */
 const feeds = new Map<string, Heard>();
+
+/** A condition that another page has asked the feed to watch. */
+export const ruleToWatch = new Signal<string | undefined>(undefined);
 
 function entriesOf(event: AlertEvent & { place: string }): Entry[] {
   const [key, arrived] = [event.place, Date.now()];
@@ -87,10 +91,18 @@ export function Alerts() {
   const [threshold, setThreshold] = useKeptInTab("threshold", 300);
   const [isByRule, setByRule] = useKeptInTab("by-rule", false);
   const [rule, setRule] = useKeptInTab("rule", "");
+  const asked = useSignal(ruleToWatch);
+  useEffect(() => {
+    if (asked === undefined) return;
+    setByRule(true);
+    setRule(asked);
+    ruleToWatch.set(undefined);
+  }, [asked]);
   const field = useRef<HTMLInputElement>(null);
   const watch = (event: Event) => {
     event.preventDefault();
-    setRule(field.current!.value.trim());
+    // The field drops line breaks, and a stored rule's comment ends at one.
+    if (field.current!.value !== rule.replace(/[\r\n]/g, "")) setRule(field.current!.value.trim());
   };
   const [isRefused, setRefused] = useState(false);
   const choose = (input: HTMLInputElement) => {
@@ -122,6 +134,7 @@ export function Alerts() {
       {isByRule && (
         <form class="strip rule" onSubmit={watch}>
           <input
+            key={rule}
             ref={field}
             aria-label="Rule"
             placeholder="score >= 500 AND NOT flagged"

@@ -1,0 +1,178 @@
+// The rules that the cluster keeps: writing one, seeing who matches it, and following it.
+
+import { useState } from "preact/hooks";
+import { get, post, query, read, withPin } from "../api";
+import { count, counted } from "../format";
+import { ruleToWatch } from "../investigate/alerts";
+import { useOnce } from "../live";
+import { Card, Empty, Pending, Subscriber } from "../parts";
+import { useRemembered } from "../remembered";
+import { go } from "../route";
+import type { Id, Rule } from "../shapes";
+import { useTitle } from "../title";
+
+const LISTED_MAX = 100;
+
+/** `stored` is the rule that it began as. */
+type Draft = { name: string; when: string; until: string; stored?: Rule };
+type Conditions = Pick<Rule, "when" | "until">;
+
+const BLANK: Draft = { name: "", when: "", until: "" };
+
+const draftOf = (stored: Rule): Draft => ({ name: stored.name, when: stored.when, until: stored.until ?? "", stored });
+
+/** The one condition under which an alert opens. */
+function opening({ when, until }: Conditions) {
+  const closed = (sql: string) => (sql.includes("--") ? `(${sql}\n)` : `(${sql})`);
+  return closed(when) + (until === null ? "" : ` AND CASE WHEN ${closed(until)} THEN false ELSE true END`);
+}
+
+async function matchesOf(rule: Conditions) {
+  // A query would also answer conditions that no feed can follow.
+  await read("rules/check", {}, { rule, ids: [] });
+  const matching = `FROM subscribers WHERE ${opening(rule)}`;
+  return withPin(async (moment) => {
+    const { rows, complete, superstep } = await query(`SELECT count(*) ${matching}`, moment);
+    const first = await query(`SELECT id ${matching} ORDER BY id LIMIT ${LISTED_MAX}`, moment);
+    return { total: Number(rows[0]![0]), complete, superstep, ids: first.rows.map(([id]) => id as Id) };
+  });
+}
+
+export function RulesPage() {
+  useTitle("Rules");
+  const list = useOnce("rules", () => get<{ rules: Rule[] }>("rules"));
+  const [draft, setDraft] = useRemembered("rule draft", BLANK);
+  const [tried, setTried] = useState<{ rule: Conditions; at: number }>();
+  const [trouble, setTrouble] = useState<string>();
+  const [isDropping, setDropping] = useState(false);
+  const edit = (next: Draft) => {
+    setDraft(next);
+    setTried(undefined);
+    setTrouble(undefined);
+    setDropping(false);
+  };
+  const [name, stored] = [draft.name.trim(), draft.stored];
+  const conditions = { when: draft.when.trim(), until: draft.until.trim() || null };
+  const isStored = stored?.name === name;
+  const isSaved =
+    isStored && stored.when.trim() === conditions.when && (stored.until?.trim() ?? null) === conditions.until;
+  const order = async (path: string, body: object, next: Draft) => {
+    try {
+      await post(path, body);
+      edit(next);
+      list.again();
+    } catch (error) {
+      setTrouble((error as Error).message);
+    }
+  };
+  const save = (event: Event) => {
+    event.preventDefault();
+    order("rules/create", { name, ...conditions, replace: isStored }, draftOf({ name, ...conditions }));
+  };
+  const follow = () => {
+    ruleToWatch.set(opening(conditions));
+    go("#/");
+  };
+  const field = (key: "name" | "when" | "until") => ({
+    value: draft[key],
+    spellcheck: false,
+    onInput: ({ currentTarget }: { currentTarget: { value: string } }) =>
+      edit({ ...draft, [key]: currentTarget.value }),
+  });
+  const notice = trouble ?? (isSaved ? stored.fault : undefined);
+  const aside = (
+    <button class="plain" onClick={() => edit(BLANK)}>
+      New rule
+    </button>
+  );
+  return (
+    <main class="sided">
+      <Card name="Rules" aside={aside}>
+        <Pending once={list} />
+        {list.value?.rules.length === 0 && <Empty>No rule has been stored yet.</Empty>}
+        <div class="scroll choices">
+          {list.value?.rules.map((rule) => (
+            <button key={rule.name} aria-current={rule.name === stored?.name} onClick={() => edit(draftOf(rule))}>
+              <b>{rule.name}</b>
+              <span class="faint">{rule.fault ? "Cannot be followed now" : rule.when}</span>
+            </button>
+          ))}
+        </div>
+      </Card>
+      <div class="column">
+        <form class="card conditions" aria-label="Rule" onSubmit={save}>
+          <label>
+            Name <input required placeholder="wangiri" {...field("name")} />
+          </label>
+          <label>
+            When <textarea required rows={2} placeholder="score >= 500 AND NOT flagged" {...field("when")} />
+          </label>
+          <label>
+            Until <textarea rows={2} placeholder="Optional: what closes an alert" {...field("until")} />
+          </label>
+          {notice && (
+            <p class="notice sentence" role="alert">
+              {notice}
+            </p>
+          )}
+          <footer>
+            <button class="primary" disabled={isSaved}>
+              {isSaved ? "Stored" : isStored ? "Replace" : "Store"}
+            </button>
+            <button
+              type="button"
+              class="plain"
+              disabled={!conditions.when}
+              onClick={() => setTried({ rule: conditions, at: performance.now() })}
+            >
+              Test
+            </button>
+            <button type="button" class="plain" disabled={!isSaved} onClick={follow}>
+              Follow
+            </button>
+            <button
+              type="button"
+              class="plain"
+              disabled={!isStored}
+              onClick={() => (isDropping ? order("rules/drop", { name }, BLANK) : setDropping(true))}
+            >
+              {isDropping ? "Drop it, and stop its feeds" : "Drop"}
+            </button>
+          </footer>
+        </form>
+        {tried ? (
+          <Matches key={tried.at} rule={tried.rule} />
+        ) : (
+          <Card name="Matches">
+            <Empty>A condition is in SQL, on any programs' columns. “Test” shows who meets it now.</Empty>
+          </Card>
+        )}
+      </div>
+    </main>
+  );
+}
+
+function Matches({ rule }: { rule: Conditions }) {
+  const once = useOnce("matches", () => matchesOf(rule));
+  const found = once.value;
+  return (
+    <Card name="Matches" aside={found && `${counted(found.total, "number")} in superstep ${count(found.superstep)}`}>
+      <Pending once={once} />
+      {found?.complete === false && <p class="notice">A cap leaves it open whether others match.</p>}
+      <div class="scroll">
+        <table>
+          <tbody>
+            {found?.ids.map((id) => (
+              <tr key={id}>
+                <td>
+                  <Subscriber id={id} />
+                </td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      </div>
+      {found && found.total > found.ids.length && <p class="remark">Only the first {LISTED_MAX} are listed.</p>}
+    </Card>
+  );
+}
