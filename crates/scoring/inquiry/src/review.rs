@@ -18,7 +18,8 @@ const STRANGERS_MIN: u64 = 16;
 
 /// The scores from 30% to 60% of the highest.
 fn doubtful(score_max: u64) -> RangeInclusive<u64> {
-    score_max / 10 * 3..=score_max / 10 * 6
+    let tenths = |count: u128| (u128::from(score_max) * count / 10) as u64;
+    tenths(3)..=tenths(6)
 }
 
 /// The further scores to draw from, if a full pool ends at `lowest`.
@@ -85,6 +86,13 @@ mod tests {
                 let places = BTreeSet::from_iter(queue.iter().map(|it| it.0));
                 assert_eq!([queue.len(), places.len()], [limit.min(pool.len()); 2], "{scores:?}");
             }
+        }
+    }
+
+    #[test]
+    fn no_score_of_a_short_scale_lies_between_the_parts() {
+        for score_max in (1..=100).chain([u64::MAX]) {
+            assert!(*doubtful(score_max).end() + 1 >= score_max / 2, "the queue would never fill at {score_max}");
         }
     }
 

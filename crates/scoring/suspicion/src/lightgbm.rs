@@ -133,6 +133,10 @@ impl<'a> Section<'a> {
             }
             let threshold = thresholds[node] as u8;
             for (is_above, children) in [false, true].into_iter().zip(&children) {
+                // Two thresholds may lie between the same bytes, and no subscriber lies between those.
+                if answers.get(&(feature, threshold)) == Some(&!is_above) {
+                    continue;
+                }
                 let mut answers = answers.clone();
                 // A later question about a feature is the narrower one, so an earlier one with its answer adds nothing.
                 answers.retain(|&(other, _), &mut answer| (other, answer) != (feature, is_above));
@@ -284,6 +288,19 @@ mod tests {
         assert!(matches!(refusal("left_child=", "left_child=9"), ImportError::Damaged(_)));
         assert!(matches!(refusal("end of trees", ""), ImportError::Damaged(_)));
         assert_eq!(ImportedRound::from_lightgbm(FILE, 1, 1).unwrap_err(), ImportError::Round("level".into()));
+    }
+
+    #[test]
+    fn a_leaf_that_only_a_fraction_can_reach_counts_for_nobody() {
+        // Oversampling makes rows between the exported ones, so that two thresholds can lie between the same bytes.
+        for (thresholds, children) in [("3.2 3.7", "-1 -2\nright_child=1 -3"), ("3.7 3.2", "1 -1\nright_child=-3 -2")] {
+            let file = format!(
+                "tree\nobjective=cross_entropy\nfeature_names=all.contacts\nTree=0\nsplit_feature=0 0\n\
+                 threshold={thresholds}\ndecision_type=2 2\nleft_child={children}\nleaf_value=1 2 4\nend of trees"
+            );
+            let round = ImportedRound::from_lightgbm(&file, 1, 1).unwrap();
+            assert_eq!([3, 4].map(|contacts| forest::points(&round.trees, &[contacts; FEATURES])), [80, 320]);
+        }
     }
 
     #[test]

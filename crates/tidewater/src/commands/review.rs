@@ -5,7 +5,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use csv::StringRecord;
 use tidewater_client::{Acknowledgement, Client, REVIEW_ITEMS_USUAL, Review, ReviewItem, Stamped, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::{Output, table};
@@ -14,6 +15,8 @@ use tidewater_model::{Change, VertexId};
 use super::flag;
 
 const COLUMNS: [&str; 6] = ["subscriber", "score", "part", "contacts", "callers", "mass_caller"];
+/// Each with whether it means fraud.
+const VERDICTS: [(&str, bool); 2] = [("fraud", true), ("honest", false)];
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -64,7 +67,7 @@ fn cells(ReviewItem { profile, part, contacts, callers, mass_caller }: &ReviewIt
 }
 
 async fn save_verdicts(client: &Client, file: &Path, output: Output) -> Result<()> {
-    let read = || parse_verdicts(&fs::read_to_string(file)?);
+    let read = || parse_verdicts(&fs::read(file)?);
     let verdicts = read().with_context(|| format!("nothing was saved from {}", file.display()))?;
     let change = |(&id, &is_fraud)| if is_fraud { Change::Flag(id) } else { Change::Clear(id) }.only_if(None);
     let position = flag::send(client, &Vec::from_iter(verdicts.iter().map(change)), "Reviewed").await?;
@@ -76,29 +79,51 @@ async fn save_verdicts(client: &Client, file: &Path, output: Output) -> Result<(
     })
 }
 
-/// Whether each number that has a verdict is fraud.
-fn parse_verdicts(text: &str) -> Result<BTreeMap<VertexId, bool>> {
-    let cells = |line| Vec::from_iter(str::split(line, [',', ';', '\t']).map(|cell| cell.trim().trim_matches('"')));
-    let mut rows = text.trim_start_matches('\u{feff}').lines().map(cells);
-    let header = rows.next().unwrap_or_default();
-    let column = |name| header.iter().position(|&it| it == name).with_context(|| format!("it has no column `{name}`"));
-    let (subscriber, verdict) = (column("subscriber")?, column("verdict")?);
+/// Whether each number that has a verdict is fraud. Analysts' own columns may have any text, in any character set.
+fn parse_verdicts(file: &[u8]) -> Result<BTreeMap<VertexId, bool>> {
+    let (text, ..) = encoding_rs::UTF_8.decode(file);
+    let (header, rows) = rows(&text).context("it has no column `subscriber`")??;
+    let verdict = column(&header, "verdict").context("it has no column `verdict`")?;
+    let (subscriber, header) = (column(&header, "subscriber").unwrap_or_default(), header.len());
+    let word = |cell: &str| VERDICTS.into_iter().find(|(word, _)| cell.eq_ignore_ascii_case(word)).map(|it| it.1);
     let mut verdicts = BTreeMap::new();
-    for (row, line) in rows.zip(2..).filter(|(row, _)| row.iter().any(|cell| !cell.is_empty())) {
-        ensure!(row.len() == header.len(), "line {line} has {} cells, and the header {}", row.len(), header.len());
-        let is_fraud = match row[verdict].to_lowercase().as_str() {
-            "" => continue,
-            "fraud" => true,
-            "honest" => false,
-            other => bail!("line {line}: a verdict is `fraud`, `honest` or empty, and not {other:?}"),
-        };
-        let id = row[subscriber].strip_prefix("id:").and_then(|digits| digits.parse().ok());
+    for row in rows {
+        let (line, given) = (row.position().map_or(0, csv::Position::line), row.get(verdict).unwrap_or_default());
+        // A spreadsheet may leave out the empty cells at the end of a row.
+        let is_short_and_empty = given.is_empty() && !row.iter().any(|cell| word(cell).is_some());
+        let fits = row.len() == header || row.len() < header && (is_short_and_empty || !given.is_empty());
+        ensure!(fits, "line {line} has {} cells, and the header {header}", row.len());
+        let holds_rows = |cell: &str| cell.lines().skip(1).any(|it| it.contains("id:"));
+        ensure!(!row.iter().any(holds_rows), "line {line} has a quotation mark that is not closed");
+        if given.is_empty() {
+            continue;
+        }
+        let is_fraud = word(given)
+            .with_context(|| format!("line {line}: a verdict is `fraud`, `honest` or empty, and not {given:?}"))?;
+        let id = row.get(subscriber).and_then(|cell| cell.strip_prefix("id:")?.parse().ok());
         let id =
             id.with_context(|| format!("line {line}: a subscriber is written as `review --out` does, as in id:7"))?;
         ensure!(verdicts.insert(id, is_fraud) != Some(!is_fraud), "line {line}: {id} has the other verdict above");
     }
     ensure!(!verdicts.is_empty(), "it has no verdicts");
     Ok(verdicts)
+}
+
+/// The first row that names the subscribers' column under some separator, and the rows below it.
+fn rows(text: &str) -> Option<csv::Result<(StringRecord, Vec<StringRecord>)>> {
+    // The reader would count its lines wrongly at other endings.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    b",;\t".iter().find_map(|&separator| {
+        let mut reader = csv::ReaderBuilder::new();
+        reader.has_headers(false).flexible(true).trim(csv::Trim::All).delimiter(separator);
+        let mut rows = reader.from_reader(text.as_bytes()).into_records();
+        let header = rows.by_ref().flatten().find(|row| column(row, "subscriber").is_some())?;
+        Some(rows.collect::<Result<_, _>>().map(|rows| (header, rows)))
+    })
+}
+
+fn column(header: &StringRecord, name: &str) -> Option<usize> {
+    header.iter().position(|it| it.eq_ignore_ascii_case(name))
 }
 
 #[cfg(test)]
@@ -108,7 +133,7 @@ mod tests {
     #[test]
     fn verdicts_survive_a_spreadsheet_and_doubtful_ones_are_refused() {
         let saved = "\u{feff}subscriber;score;verdict\r\n\"id:7\";900;Fraud\r\nid:8;600;\r\nid:9;500; honest\r\n;;\r\n";
-        assert_eq!(parse_verdicts(saved).unwrap(), [(7, true), (9, false)].into());
+        assert_eq!(parse_verdicts(saved.as_bytes()).unwrap(), [(7, true), (9, false)].into());
         for (rows, reason) in [
             ("id:7,yes", "line 2: a verdict is"),
             ("4.47E+11,fraud", "line 2: a subscriber is"),
@@ -116,8 +141,30 @@ mod tests {
             ("id:7,not,fraud", "line 2 has 3 cells"),
             ("id:7,", "no verdicts"),
         ] {
-            let refusal = parse_verdicts(&format!("subscriber,verdict\n{rows}")).unwrap_err().to_string();
+            let refusal = parse_verdicts(format!("subscriber,verdict\n{rows}").as_bytes()).unwrap_err().to_string();
             assert!(refusal.contains(reason), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn analysts_notes_and_the_ways_in_which_spreadsheets_save_change_no_verdict() {
+        let noted =
+            "Subscriber,Verdict,Note\r\nid:7,fraud,\"rang back, twice;\nsaid \"\"no\"\"\"\r\nid:8\r\nid:9,honest\r\n";
+        let unicode = "\u{feff}subscriber\tverdict\r\nid:7\tfraud\r\nid:9\thonest\r\n".encode_utf16();
+        for saved in [
+            noted.as_bytes(),
+            &Vec::from_iter(unicode.flat_map(u16::to_le_bytes)),
+            b"sep=;\nsubscriber;share;verdict;note\nid:7;0,5;fraud;M\xfcller\nid:9;1,5;honest;\n",
+            b"subscriber,verdict\rid:7,fraud\rid:9,honest\r",
+        ] {
+            assert_eq!(parse_verdicts(saved).unwrap(), [(7, true), (9, false)].into());
+        }
+        for (rows, reason) in [
+            ("id:7,1,fraud,\"said no\nid:9,1,honest,", "line 2 has a quotation mark"),
+            ("id:7,1,fraud,\nid:9,honest", "line 3 has 2 cells"),
+        ] {
+            let refusal = parse_verdicts(format!("subscriber,score,verdict,note\n{rows}").as_bytes()).unwrap_err();
+            assert!(refusal.to_string().contains(reason), "{refusal}");
         }
     }
 }

@@ -101,7 +101,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // An analyst's verdicts may well be in the last review's file, and nothing could bring them back.
     let inputs = graph.paths()?.into_iter().chain(outcomes.clone()).chain(activity.path().map(PathBuf::from));
     let inputs = Vec::from_iter(inputs.filter_map(|path| path.canonicalize().ok()));
+    ensure!(out != review, "--out and --review name the same file");
     for output in [&out, &review] {
+        // Training takes minutes, which a mistyped folder must not cost.
+        let has_folder = std::path::absolute(output)?.parent().is_some_and(Path::is_dir);
+        ensure!(
+            has_folder && !output.is_dir(),
+            "cannot write {}: it must be a file in a folder that exists",
+            output.display()
+        );
         let is_input = output.canonicalize().is_ok_and(|path| inputs.contains(&path));
         ensure!(!is_input, "{} would be read and then overwritten; see --out and --review", output.display());
     }

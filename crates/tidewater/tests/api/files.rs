@@ -87,6 +87,15 @@ fn train_sets_bad_rows_aside_once_however_often_it_reads_them() {
 }
 
 #[test]
+fn train_refuses_at_once_to_write_where_its_model_would_be_lost() {
+    let folder = Folder::with(&[("calls.csv", "src,dst\n1,2\n"), ("flags", "id\n1\n")]);
+    for outputs in ["--out missing/model", "--out model --review model", "--out model --review ."] {
+        let (code, printed) = folder.run(&format!("train --edges calls.csv --flags flags {outputs}"));
+        assert!(code != 0 && !printed.contains("Learning from"), "{printed}");
+    }
+}
+
+#[test]
 fn a_dry_run_reads_a_folder_in_a_named_zone_and_says_what_it_left_out() {
     let local = "Calls in May\nsrc,dst,time\n1,2,2026-05-14 09:15:20\n1,2,2026-10-25 01:30:00\n1,2,74\n";
     let folder = Folder::with(&[("days/1.csv", local)]);
