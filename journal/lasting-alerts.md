@@ -28,4 +28,16 @@ The check also gives a checksum of the number's count of calls and its first and
 ## Where the state lies
 
 The control log has the rules, and a backup a copy. Open alerts are the feed's own: in a compacted topic beside its alerts, so that a feed to Kafka still needs no disk, or in a file for a webhook.
-An alert is kept before it is sent, and its closing is sent before it is kept. So a crash repeats a record under the same id, and never makes a second alert.
+An alert is kept before it is sent, and so is its closing. So a crash repeats a record under the same id, and never makes a second alert.
+
+## What a second reader broke
+
+| Fault | Cause | Cure |
+|---|---|---|
+| A number that matched had no open alert | A closing was sent before it was kept, since its repeat does no harm. But after a crash it was not repeated if the number had risen again, and the rise was taken for a dip | A closing is kept first |
+| A reader dropped a new alert as a repeat | An id was the rule, the number and the cutoff. Two thresholds share all three, and so do two catch-ups of an idle cluster, and a restore begins its cutoffs again | The id has a hash of the cluster, the condition, the cutoff, and a catch-up's own time |
+| An alert closed three hours after a call | Under a window shorter than a day, a call that came and left while the feed was down left no trace | Whatever a review could not have seen counts as a call. Entries are kept twice in each window, so a short restart delays nothing |
+| A cleared number's alert closed at once | `fraud` has no column `cleared`, and its alerts were read as saying no | The feed asks |
+| A flag never closed its alert | It came while the feed was down, and so was taken for an old one | A marked number that no longer matches counts as newly marked |
+
+Two more were found by reading, and have no test, since each needs a review to fall between two given events. A review could overtake a catch-up, which then reopened what it had closed. And among replicas a review could bear a lower number than the event of its own cutoff.

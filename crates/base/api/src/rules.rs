@@ -86,6 +86,9 @@ pub struct RuleCheck {
 pub struct Standings<P = crate::Profile> {
     /// The superstep's stream time, in Unix seconds.
     pub time: u32,
+    /// The seconds for which every call counts, if the cluster has a window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window_s: Option<u32>,
     /// In the order of the request.
     pub numbers: Vec<Standing<P>>,
 }

@@ -459,13 +459,16 @@ async fn no_alert_is_missed(kafka: &Kafka) {
     run(&cluster, &["backup", "--out", "backup"]).unwrap();
     let feed = |cluster: &Cluster| kafka.feed(cluster, "alerts --topic alerts --threshold 900");
     let reader = kafka.reader("alerts");
-    let mut seen = BTreeSet::new();
+    let (mut seen, mut opened_in) = (BTreeSet::new(), std::collections::BTreeMap::new());
     let mut next = async || loop {
         let record = String::from_utf8(reader().await.payload().unwrap().into()).unwrap();
         if seen.insert(record.clone()) {
             let record: Value = record.parse().unwrap();
+            let opened_in = opened_in.entry(record["alert_id"].to_string()).or_insert(record["cluster"].clone());
             // A restore takes the other numbers' flags away, which closes their alerts at any moment after it.
             if record["alert_state"] == "closed" && record["id"] != u64::MAX {
+                let is_unflagged = record["closed_by"] == "mark" && record["flagged"] == false;
+                assert!(is_unflagged && record["cluster"] != *opened_in, "{record}");
                 continue;
             }
             return json!([record["type"], record["id"], record["previous_score"], record["score"]]);

@@ -14,6 +14,8 @@ use super::*;
 
 const MARCH: u32 = 1_709_251_200;
 const HOUR: u32 = 3_600;
+/// The status of a proxy that has passed a request on, and has lost the answer.
+const ANSWER_LOST: u16 = 504;
 
 /// A case system, which answers every request with one status, and has those that it has not refused.
 struct Webhook {
@@ -36,7 +38,7 @@ impl Webhook {
             reader.read_exact(&mut body).ok()?;
             let is_known = headers.iter().any(|it| it == "authorization: Bearer cases");
             let status = if is_known { answered.load(Ordering::SeqCst) } else { 401 };
-            if status == 200 {
+            if [200, ANSWER_LOST].contains(&status) {
                 sender.send(serde_json::from_slice(&body).unwrap()).ok()?;
             }
             write!(&stream, "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").ok()
@@ -157,6 +159,111 @@ async fn a_threshold_is_such_a_rule_and_a_webhook_that_refuses_loses_nothing() {
         json!([closing["closed_by"], closing["previous_out_degree"], closing["out_degree"]]),
         json!(["mark", 3, 4])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_number_gets_a_new_alert_after_any_closing_that_its_reader_may_have_heard_of() {
+    let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
+    let store = |until| {
+        run(&cluster, &["rule", "create", "busy", "--replace", "--when", "out_degree >= 3", "--until", until]).unwrap()
+    };
+    store("in_degree = 1");
+    apply(&cluster, "rise", &calls(1, 100..103, 0)).await;
+    let mut feed = webhook.feed(&cluster, "--rule busy");
+    webhook.expect(1, None);
+    apply(&cluster, "other", &calls(2, 100..103, 0)).await;
+    webhook.expect(2, None);
+
+    webhook.status.store(ANSWER_LOST, Ordering::SeqCst);
+    apply(&cluster, "back", &calls(50, 1..2, 0)).await;
+    webhook.expect(1, Some("until"));
+    feed.crash();
+    apply(&cluster, "again", &calls(51, 1..2, 0)).await;
+    apply(&cluster, "last", &calls(3, 100..103, 0)).await;
+    webhook.status.store(200, Ordering::SeqCst);
+    let mut feed = webhook.feed(&cluster, "--rule busy");
+    webhook.expect(1, None);
+    webhook.expect(3, None);
+
+    // Whoever tries a rule out changes it back and forth, while no calls arrive.
+    for until in ["in_degree = 2", "in_degree = 1"].repeat(2) {
+        feed.crash();
+        store(until);
+        feed = webhook.feed(&cluster, "--rule busy");
+        assert_eq!(webhook.next()["type"], "gap");
+        webhook.expect(1, until.ends_with('2').then_some("until"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_thresholds_that_a_number_passes_at_once_give_it_two_alerts() {
+    let (cluster, webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
+    let _feeds = [2, 3].map(|it| webhook.feed(&cluster, &format!("--threshold {it} --column out_degree")));
+    apply(&cluster, "rise", &calls(1, 100..103, 0)).await;
+    let [one, other] = [(); 2].map(|()| webhook.received.recv_timeout(PATIENCE).unwrap());
+    assert_eq!([&one["id"], &other["id"]], [1, 1]);
+    assert_ne!(one["alert_id"], other["alert_id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mark_closes_an_alert_if_it_came_later_though_the_rules_program_does_not_show_it() {
+    let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "fraud,degrees"]).await, Webhook::start());
+    let store = |when| run(&cluster, &["rule", "create", "busy", "--replace", "--when", when]).unwrap();
+    store("score > 999 OR out_degree >= 3");
+    apply(&cluster, "cleared", &[calls(1, 100..103, 0), vec![Change::Clear(1)]].concat()).await;
+    let mut feed = webhook.feed(&cluster, "--rule busy");
+    webhook.expect(1, None);
+    apply(&cluster, "second", &calls(2, 200..203, 0)).await;
+    webhook.expect(2, None);
+    apply(&cluster, "verdict", &[Change::Clear(2)]).await;
+    webhook.expect(2, Some("mark"));
+
+    feed.crash();
+    store("out_degree >= 4 AND NOT flagged");
+    let mut feed = webhook.feed(&cluster, "--rule busy");
+    assert_eq!(webhook.next()["type"], "gap");
+    for id in [3, 4] {
+        apply(&cluster, &format!("rise-{id}"), &calls(id, 300..304, 0)).await;
+        webhook.expect(id, None);
+    }
+    feed.crash();
+    apply(&cluster, "unseen", &calls(5, 500..504, 0)).await;
+    apply(&cluster, "found", &[Change::Flag(5)]).await;
+    let _feed = webhook.feed(&cluster, "--rule busy");
+    webhook.expect(5, None);
+    webhook.expect(5, Some("mark"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_left_a_short_window_while_the_feed_was_down_keep_an_alert_open() {
+    let cluster = start(&["--workers", "1", "--programs", "degrees", "--window", "1h", "--until", "2024-04-01"]).await;
+    let old = async |src, hours| {
+        let source = Source::new(format!("hour-{hours}")).unwrap();
+        let batch = Batch::numbered(source, 0, calls(src, 100..103, MARCH + hours * HOUR));
+        let options = WriteOptions { take_old_calls: true, ..WriteOptions::default() };
+        await_position(&cluster, cluster.client().write_with(&batch, options).await.unwrap().position).await;
+    };
+    let (mut webhook, watched) = (Webhook::start(), "--threshold 3 --column out_degree");
+    let mut feed = webhook.feed(&cluster, watched);
+    old(1, 0).await;
+    webhook.expect(1, None);
+    feed.crash();
+    let batch = Batch::numbered(Source::new("unseen").unwrap(), 0, calls(1, 100..101, MARCH + 22 * HOUR));
+    cluster
+        .client()
+        .write_with(&batch, WriteOptions { take_old_calls: true, ..WriteOptions::default() })
+        .await
+        .unwrap();
+    old(2, 25).await;
+    let _feed = webhook.feed(&cluster, watched);
+    let mut next = || std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
+    assert_eq!(next()["id"], 2);
+    apply(&cluster, "verdict", &[Change::Flag(2)]).await;
+    let closing = next();
+    assert_eq!(json!([closing["id"], closing["closed_by"]]), json!([2, "mark"]));
+    apply(&cluster, "acquittal", &[Change::Clear(1)]).await;
+    let closing = next();
+    assert_eq!(json!([closing["id"], closing["closed_by"]]), json!([1, "mark"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -182,7 +182,8 @@ async fn standings(
             calls: calls.get(id).copied(),
         }
     });
-    Ok(Standings { time: pin.summary().stream_time.time, numbers: numbers.collect() })
+    let window_s = pin.control().read(|state| state.cluster_settings()?.window);
+    Ok(Standings { time: pin.summary().stream_time.time, window_s, numbers: numbers.collect() })
 }
 
 /// Calls end a whole step of the window at a time. So a new one raises their count, or else the first time moves too.

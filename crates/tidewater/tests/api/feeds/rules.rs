@@ -58,3 +58,47 @@ async fn a_rules_feed_names_its_rule_and_sends_every_match_at_first_and_after_a_
     await_record("type", "gap".into()).await;
     await_record("catch_up", true.into()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_is_killed_amid_its_records_leaves_every_alert_open_once_or_closed() {
+    const NUMBERS: u64 = 2_000;
+    let kafka = Kafka::start();
+    let cluster = start(&["--workers", "2", "--replicas", "2", "--programs", "fraud,degrees"]).await;
+    let when = "out_degree % 2 = 1 AND NOT flagged";
+    run(&cluster, &["rule", "create", "odd", "--when", when, "--until", "out_degree % 2 = 0"]).unwrap();
+    kafka.create("alerts", 1).await;
+    let (reader, mut seen, mut open) = (kafka.reader("alerts"), BTreeSet::new(), std::collections::BTreeMap::new());
+    // Takes in the next record that is no repeat, and tells how many alerts are then open.
+    let mut next = async || loop {
+        let record = serde_json::from_slice::<Value>(reader().await.payload().unwrap()).unwrap();
+        let (id, name) = (record["id"].as_u64(), record["alert_id"].to_string());
+        if record["type"] == "alert" && seen.insert((name.clone(), record["alert_state"].to_string())) {
+            match record["alert_state"] == "open" {
+                true => assert_eq!(open.insert(id, name), None, "{record}"),
+                false => assert_eq!(open.remove(&id), Some(name), "{record}"),
+            }
+            return open.len() as u64;
+        }
+    };
+    let flip = async |round: u64| {
+        let calls = Vec::from_iter((1..=NUMBERS).map(|src| insert(src, (round + 1) << 32 | src, 1, 0)));
+        apply(&cluster, &format!("round-{round}"), &calls).await
+    };
+    let start_feed = || kafka.feed(&cluster, "alerts --topic alerts --rule odd");
+    let mut feed = start_feed();
+    flip(0).await;
+    while next().await < NUMBERS {}
+    for round in [1, 3, 5] {
+        // It dies among its closings, and misses the rises that undo them. Then it dies among the openings for those.
+        flip(round).await;
+        next().await;
+        feed.crash();
+        flip(round + 1).await;
+        feed = start_feed();
+        while next().await > 0 {}
+        next().await;
+        feed.crash();
+        feed = start_feed();
+        while next().await < NUMBERS {}
+    }
+}

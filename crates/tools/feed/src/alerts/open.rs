@@ -32,14 +32,23 @@ pub(super) struct Entry {
     active_until: Time,
     /// The checksum of its calls when that was last raised.
     calls: Option<u32>,
+    /// The time of its last review.
+    #[serde(default)]
+    reviewed: Time,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Stage {
     /// It is kept before it is sent, so that a feed which is killed meanwhile sends it again under the same id.
     Unsent,
     Open,
+    /// Its closing is kept before it is sent too. Once a reader may have that, the number's next rise needs a new alert.
+    Closing {
+        moment: Moment,
+        alert: Alert,
+        settles: bool,
+    },
     /// A mark has closed it, but the number still matches. It gets no other alert until it has ceased to.
     Settled,
 }
@@ -61,31 +70,64 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    pub fn of(standing: &Standing<Alert>) -> Self {
+    fn of(standing: &Standing<Alert>) -> Self {
         Self { flagged: standing.flagged, cleared: standing.cleared }
     }
 
-    /// A score's alerts have them, as of their own superstep.
+    /// The learned score's alerts have them, as of their own superstep.
     pub fn in_alert(alert: &Alert) -> Option<Self> {
-        let noted = |column| alert.get(column).and_then(Value::as_bool);
-        Some(Self { flagged: noted("flagged")?, cleared: noted("cleared").unwrap_or(false) })
+        Some(Self { flagged: noted(alert, "flagged")?, cleared: noted(alert, "cleared")? })
+    }
+
+    /// What an alert does not show is taken from a later superstep. If its number no longer matches by then, a mark is
+    /// taken to be the reason, and so to be new.
+    pub fn as_of(alert: &Alert, later: &Standing<Alert>) -> Self {
+        let flagged = noted(alert, "flagged").unwrap_or(later.flagged && later.matches);
+        Self { flagged, cleared: !flagged && later.cleared && later.matches }
     }
 }
 
+fn noted(alert: &Alert, column: &str) -> Option<bool> {
+    alert.get(column).and_then(Value::as_bool)
+}
+
 impl Entry {
-    pub fn open(rule: &str, opened: Moment, mut alert: Alert, marks: Marks) -> Self {
-        let id = format!("{rule}:{}:{}", super::number_of(&alert), opened.cutoff);
+    /// `occasion` tells it from the number's other alerts.
+    pub fn open(rule: &str, occasion: u64, opened: Moment, mut alert: Alert, marks: Marks) -> Self {
+        let id = format!("{rule}:{}:{occasion:016x}", super::number_of(&alert));
         alert.insert("alert_id".into(), id.into());
         alert.insert("alert_state".into(), "open".into());
         alert.insert("alert_time".into(), opened.time.into());
-        Self { stage: Stage::Unsent, opened, alert, marks, active_until: opened.time, calls: None }
+        Self {
+            stage: Stage::Unsent,
+            opened,
+            alert,
+            marks,
+            active_until: opened.time,
+            calls: None,
+            reviewed: opened.time,
+        }
     }
 
-    /// Takes in how its number stands at some stream time, and says if that closes it.
-    pub fn review(&mut self, standing: &Standing<Alert>, time: Time) -> Option<Closing> {
-        if let Some(calls) = standing.calls.filter(|calls| self.calls != Some(calls.checksum)) {
+    /// Takes in its number's calls at some stream time, and says if that must be kept for after a restart.
+    pub fn note_calls(&mut self, standing: &Standing<Alert>, time: Time, window: Option<Time>) -> bool {
+        let new_calls = standing.calls.filter(|calls| self.calls != Some(calls.checksum));
+        if let Some(calls) = new_calls {
             (self.calls, self.active_until) = (Some(calls.checksum), self.active_until.max(calls.latest_max));
         }
+        let previous = std::mem::replace(&mut self.reviewed, time);
+        let window = window.unwrap_or(Time::MAX);
+        if time.saturating_sub(previous) > window {
+            // A call may have come and gone in between.
+            self.active_until = self.active_until.max(time - window);
+        }
+        // While it matches, its calls decide nothing, so they need only be kept before they leave the window.
+        let period = window.div_ceil(2).max(1);
+        (new_calls.is_some() && !standing.matches) || previous / period != time / period
+    }
+
+    /// Whether it closes, now that its calls have been noted.
+    pub fn closing(&self, standing: &Standing<Alert>, time: Time) -> Option<Closing> {
         if Marks::of(standing) != self.marks {
             Some(Closing::Mark)
         } else if standing.until {
@@ -122,7 +164,14 @@ mod tests {
 
     fn opened(standing: &Standing<Alert>) -> Entry {
         let moment = Moment { cluster: None, superstep: 1, cutoff: 3, time: 100 };
-        Entry::open("high", moment, standing.subscriber.clone(), Marks::of(standing))
+        Entry::open("high", 0, moment, standing.subscriber.clone(), Marks::of(standing))
+    }
+
+    impl Entry {
+        fn review(&mut self, standing: &Standing<Alert>, time: Time) -> Option<Closing> {
+            self.note_calls(standing, time, None);
+            self.closing(standing, time)
+        }
     }
 
     #[test]
@@ -139,6 +188,25 @@ mod tests {
     fn a_window_that_is_shorter_than_a_day_closes_no_alert_sooner() {
         let (mut entry, gone) = (opened(&standing(true, 100, 1)), Standing { calls: None, ..standing(false, 0, 0) });
         assert_eq!([99, 100].map(|time| entry.review(&gone, QUIET + time)), [None, Some(Closing::Quiet)]);
+    }
+
+    #[test]
+    fn under_a_short_window_a_restart_delays_a_closing_only_by_the_calls_that_it_could_have_hidden() {
+        const HOUR: Time = 3_600;
+        let gone = Standing { calls: None, ..standing(false, 0, 0) };
+        for (outage, closes_at) in [(0, 100 + QUIET), (5 * HOUR, 100 + 14 * HOUR + QUIET)] {
+            let mut entry = opened(&standing(true, 100, 1));
+            let mut kept = entry.clone();
+            let mut times = (100..10 * HOUR).chain(100 + 10 * HOUR + outage..3 * QUIET).filter(|time| time % 100 == 0);
+            let closed = times.find(|&time| {
+                entry = if time == 100 + 10 * HOUR + outage { kept.clone() } else { entry.clone() };
+                if entry.note_calls(&gone, time, Some(HOUR)) {
+                    kept = entry.clone();
+                }
+                entry.closing(&gone, time).is_some()
+            });
+            assert_eq!(closed, Some(closes_at));
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -110,7 +110,8 @@ impl<O: Outlet> Relay<'_, O> {
                 (must_catch_up, unsent, reviews, self.client) = (true, None, VecDeque::new(), self.client.anew());
                 self.outlet.keep_place(None).await?;
             }
-            self.close(&mut reviews, place.superstep.saturating_sub(1), place.cluster, &subject).await?;
+            // Among replicas a review may be of this very cutoff and yet bear a lower number than the place.
+            self.close(&mut reviews, event.superstep().saturating_sub(1), place.cluster, &subject).await?;
             if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep()) {
                 self.catch_up(matches, place.cluster, &subject).await?;
                 must_catch_up = false;
@@ -125,7 +126,8 @@ impl<O: Outlet> Relay<'_, O> {
                 unsent = Some(all_matches(&self.client.anew(), &condition, &subject.program).await?);
             }
             self.close(&mut reviews, place.superstep, place.cluster, &subject).await?;
-            if reviews.is_empty() && !is_delayed && Instant::now() >= next_review {
+            // A review would overtake the catch-up, which would then raise again what that had closed.
+            if reviews.is_empty() && !is_delayed && !must_catch_up && Instant::now() >= next_review {
                 let began = Instant::now();
                 reviews = self.review(&mut unreviewed, &subject).await?;
                 next_review = began + REVIEW_PAUSE_MIN.max(REVIEW_PAUSE_FACTOR * began.elapsed());
@@ -144,6 +146,7 @@ impl<O: Outlet> Relay<'_, O> {
     async fn begin(&mut self, after: Option<AlertPlace>, is_first: bool) -> Result<AlertPlace, Error> {
         let unsent = self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Unsent).map(|(&id, _)| id);
         self.send_openings(&Vec::from_iter(unsent)).await?;
+        self.send_closings(&Vec::from_iter(self.entries.keys().copied())).await?;
         self.outlet.keep_place(after.map(|after| (after, &*self.digest))).await?;
         if let Some(after) = after {
             return Ok(after);
@@ -185,7 +188,7 @@ impl<O: Outlet> Relay<'_, O> {
                     let crossed = BTreeSet::from_iter(alerts.iter().chain(&unscored).map(number_of));
                     self.forget_settled(crossed.into_iter()).await?;
                     alerts.retain(|alert| subject.is_rise(alert));
-                    self.open(moment, alerts, subject).await?;
+                    self.open(moment, None, alerts, subject).await?;
                 } else {
                     self.send("alert", alerts.iter().map(|alert| (moment, alert))).await?;
                 }
@@ -211,7 +214,7 @@ impl<O: Outlet> Relay<'_, O> {
                 alert.insert(format!("previous_{column}"), 0.into());
             }
             let moment = Moment { cluster, superstep: *superstep, cutoff: *cutoff, time: *time };
-            return self.open(moment, std::mem::take(alerts), subject).await;
+            return self.open(moment, Some(SystemTime::now()), std::mem::take(alerts), subject).await;
         }
         self.tell(matches, cluster, subject).await
     }
@@ -223,14 +226,22 @@ impl<O: Outlet> Relay<'_, O> {
         self.keep(&settled).await
     }
 
-    /// Opens the alerts of those numbers that have none.
-    async fn open(&mut self, moment: Moment, mut alerts: Vec<Alert>, subject: &Subject) -> Result<(), Error> {
+    /// Opens the alerts of those numbers that have none. A number crosses once at a cutoff, whichever feed sees that,
+    /// but any number of catch-ups may be of one cutoff.
+    async fn open(
+        &mut self,
+        moment: Moment,
+        caught_up_at: Option<SystemTime>,
+        mut alerts: Vec<Alert>,
+        subject: &Subject,
+    ) -> Result<(), Error> {
+        let occasion = checksum(0, json(&(&self.digest, moment.cluster, moment.cutoff, caught_up_at)).as_bytes());
         alerts.retain(|alert| !self.entries.contains_key(&number_of(alert)));
         let rule = self.feed.watched.name().unwrap_or("threshold");
         for alerts in alerts.chunks(CHECKED_IDS_MAX) {
             let numbers = Vec::from_iter(alerts.iter().map(number_of));
             for (alert, mark) in alerts.iter().zip(self.marks(alerts, subject).await?) {
-                self.entries.insert(number_of(alert), Entry::open(rule, moment, alert.clone(), mark));
+                self.entries.insert(number_of(alert), Entry::open(rule, occasion, moment, alert.clone(), mark));
             }
             self.keep(&numbers).await?;
             self.send_openings(&numbers).await?;
@@ -245,7 +256,8 @@ impl<O: Outlet> Relay<'_, O> {
         }
         loop {
             if let Some(standings) = self.standings(&Vec::from_iter(alerts.iter().map(number_of)), subject).await? {
-                return Ok(standings.value.numbers.iter().map(Marks::of).collect());
+                let later = alerts.iter().zip(&standings.value.numbers);
+                return Ok(later.map(|(alert, standing)| Marks::as_of(alert, standing)).collect());
             }
             // These alerts are the old cluster's, and after the gap they are reviewed like any others.
             self.client = self.client.anew();
@@ -293,7 +305,7 @@ impl<O: Outlet> Relay<'_, O> {
         Ok(alert)
     }
 
-    /// Carries out the reviews up to a superstep. A closing is sent before it is kept, since its repeat does no harm.
+    /// Carries out the reviews up to a superstep.
     async fn close(
         &mut self,
         reviews: &mut VecDeque<Review>,
@@ -302,28 +314,41 @@ impl<O: Outlet> Relay<'_, O> {
         subject: &Subject,
     ) -> Result<(), Error> {
         while let Some(Stamped { superstep, cutoff, value }) = reviews.pop_front_if(|it| it.superstep <= through) {
-            let (moment, mut closings, mut changed) =
-                (Moment { cluster, superstep, cutoff, time: value.time }, Vec::new(), Vec::new());
+            let (moment, mut changed) = (Moment { cluster, superstep, cutoff, time: value.time }, Vec::new());
             for standing in &value.numbers {
                 let id = number_of(&standing.subscriber);
                 let Some(entry) = self.entries.get_mut(&id) else { continue };
-                let before = entry.clone();
-                if let Some(why) = entry.review(standing, value.time) {
-                    closings.push(entry.closing_alert(standing, why, subject.threshold_column.as_deref()));
-                    match why {
-                        Closing::Mark if standing.matches && !standing.until => entry.stage = Stage::Settled,
-                        _ => drop(self.entries.remove(&id)),
-                    }
-                    changed.push(id);
-                } else if !standing.matches && *entry != before {
-                    // While it matches, its calls decide nothing, and a feed that has lost them only closes later.
-                    changed.push(id);
+                let must_be_kept = entry.note_calls(standing, value.time, value.window_s);
+                let closing = entry.closing(standing, value.time);
+                if let Some(why) = closing {
+                    let alert = entry.closing_alert(standing, why, subject.threshold_column.as_deref());
+                    let settles = why == Closing::Mark && standing.matches && !standing.until;
+                    entry.stage = Stage::Closing { moment, alert, settles };
                 }
+                changed.extend((must_be_kept || closing.is_some()).then_some(id));
             }
-            self.send("alert", closings.iter().map(|alert| (moment, alert))).await?;
             self.keep(&changed).await?;
+            self.send_closings(&changed).await?;
         }
         Ok(())
+    }
+
+    /// Sends the closings of those of some numbers that have one.
+    async fn send_closings(&mut self, numbers: &[VertexId]) -> Result<(), Error> {
+        let mut closings = Vec::new();
+        for id in numbers {
+            if let Stage::Closing { moment, alert, settles } = &self.entries[id].stage {
+                closings.push((*id, *moment, alert.clone(), *settles));
+            }
+        }
+        self.send("alert", closings.iter().map(|(_, moment, alert, _)| (*moment, alert))).await?;
+        for &(id, _, _, settles) in &closings {
+            match settles {
+                true => _ = self.entries.entry(id).and_modify(|entry| entry.stage = Stage::Settled),
+                false => _ = self.entries.remove(&id),
+            }
+        }
+        self.keep(&Vec::from_iter(closings.iter().map(|it| it.0))).await
     }
 
     /// `None` if the cluster has been restored meanwhile.
