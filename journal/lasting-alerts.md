@@ -41,3 +41,15 @@ An alert is kept before it is sent, and so is its closing. So a crash repeats a 
 | A flag never closed its alert | It came while the feed was down, and so was taken for an old one | A marked number that no longer matches counts as newly marked |
 
 Two more were found by reading, and have no test, since each needs a review to fall between two given events. A review could overtake a catch-up, which then reopened what it had closed. And among replicas a review could bear a lower number than the event of its own cutoff.
+
+A feed to a webhook was killed about once a second under random writes, and its records were held against a model of a rule on three programs. With no other fault, each of 114 rises had an open alert. With a lost worker and a retirement, or with two replicas, 18 of 110 and 25 of 112 had none at once, all of them in gaps that the feed told of.
+No alert was doubled, false or closed early, every final match had one, and DuckDB found the same matches in the exports.
+
+With 100,000 open alerts of a rule on two programs, three workers and 5,000 updates a second, in one run each on a busy machine:
+
+| Subscribers | From a write to its alert: median; worst of 60 | From a flag to its closing: median; worst of 50 |
+|--:|---|---|
+| 200,000 | 57 ms; 287 ms | 13 s; 40 s |
+| 1,000,000 | 164 ms; 346 ms | Not measured |
+
+The feed took 2% of a core and 375 MiB, and its file 72 MB.

@@ -19,7 +19,20 @@ Figures are recall of unflagged fraud at one false alarm in a thousand, as the m
 | Average precision on BUPT's real calls, from flags | .44 | .48 |
 
 The review had 40 verdicts a day, all right, since these networks are small. The old `train` was given the verdicts that the new one's queue had gathered. That row was measured once, after the methods were chosen.
-The new figures are of the library, and those from outcomes are of the tuned model. On societies and worlds, old and new training were not compared.
+The new figures are of the library, and those from outcomes are of the tuned model.
+
+A second reader compared the commands on `simulate --subscribers 30000`, with seeds from 9,001 that chose nothing and 14 to 118 flags. False alarms are one in a thousand of all honest numbers.
+
+| Network | Seeds | As shipped | Before | After | The worst loss |
+|---|--:|--:|--:|--:|--:|
+| Societies | 7 | .66 | .66 | .71 | .07 |
+| With fields | 5 | .94 | .92 | .89 | .11 |
+| Usual | 6 | .92 | .89 | .87 | .10 |
+| With fields | 5 | .63 | .67 | .73 | None |
+| Varied | 6 | .66 | .63 | .63 | .09 |
+| With fields | 5 | .40 | .42 | .39 | .11 |
+
+**So on the networks that the built-in model knows, the new training gains nothing overall, and loses about .03 on two kinds.** With so few flags neither training beats the shipped model on average. On one varied network both took it from .97 to .37, and the trial did not notice.
 
 Learning from flags on a million numbers without fields took 99 s of processor time and 1.0 GB, reading included.
 
@@ -72,7 +85,23 @@ We tried for three rounds, fewer constraints, and no fall at a ring member's 256
 
 We expected the constraint to end the fall. It binds the member's own trees, but its accomplices lose a triangle too, their levels move, and the member reads those. So the falls became rarer and no smaller. The last model also took the lone caller's alert from its 16th victim to its 20th,
 let a ring of 24 fall to 438 at 255 contacts, and failed the test of recall in flagged rings, at .875 against .9. On an eighth of the data, five rounds gained .01 over three, and each of two constraints cost .02 to .03.
-What is left to try is a definition in which a large caller keeps the triangles among its warm contacts.
+
+A second reader then kept the trees, and changed the features in the same 64 rings. None of this shipped either.
+
+| At the 256th contact | Falls | The worst |
+|---|--:|--:|
+| As it ships | 41 | 246 |
+| The member alone keeps its true triangles | 20 | 365 |
+| Its accomplices alone keep theirs, and do not see it as busy | 35 | 186 |
+| The member takes its suspect and flagged contacts for a clique | 23 | 357 |
+| That, and they take it for one of theirs | 20 | 380 |
+
+So the fall has two causes, and to mend one alone can make it deeper. Guessed triangles do not do, since they need levels and the first round has none. Nor would the triangles among warm contacts, since a quarter of those rings are joined by single calls.
+What is left is to count a caller's triangles at any size. Both cores' counters would change, and so would hubs' votes, or the fall would only move to the 1,025th contact.
+
+The trainer was rearranged since the built-in model was made. On 24 of its societies and four worlds, the old and the new trainer give the same digest. The whole run was not repeated.
+
+**Under the built-in model a flag can still dissolve a ring.** In the demo's case, flagging any of the top ring's six members did, though all stayed above 600. Fifteen flags in other rings did not.
 
 With fields, three rounds and those constraints had .49 / .22 against .44 / .27, and the same recall on societies. That is no reason to change everyone's scores.
 
