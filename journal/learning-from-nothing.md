@@ -34,7 +34,7 @@ A second reader compared the commands on `simulate --subscribers 30000`, with se
 
 **So on the networks that the built-in model knows, the new training gains nothing overall, and loses about .03 on two kinds.** With so few flags neither training beats the shipped model on average. On one varied network both took it from .97 to .37, and the trial did not notice.
 
-Learning from flags on a million numbers without fields took 99 s of processor time and 1.0 GB, reading included.
+Learning from flags on a million numbers without fields took 99 s of processor time and 1.0 GB, reading included. With fields, 1.16 million numbers and 19 million calls took 230 s of processor time, 117 s on three busy cores, and 1.6 GB.
 
 The aim on BUPT was .50. The teacher reaches .55, but .47 without its contacts' habits, which a cluster does not have. The two columns drew different tenths of its fraud as flags.
 
