@@ -80,6 +80,7 @@ The first start on `paged` replayed deltas while the machine was busiest, and to
 | Resident bytes an edge, with fields | Store | Rest of the shard | Programs | Results | In all |
 |---|--:|--:|--:|--:|--:|
 | 1M subscribers, one worker with one lane | 33.6 | 5.9 | 14.5 | 5.0 | 59.8 |
+| 4M, one worker with three lanes | 34.7 | 3.8 | 14.7 | 5.1 | 58.8 |
 | 2M, four workers with four lanes each, and 1.18 mirrors a vertex | 44.6 | 2.3 | 20.7 | 10.3 | 79.0 |
 
 **The aims were 50 and 70, and were missed too.** The prototype's 46 had no results and no directory. Those figures are the replay's, with no base under way.
