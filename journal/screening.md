@@ -71,6 +71,21 @@ Under `bench` a gateway's profile was flat, but 58% of it was outside the kernel
 
 The middleware judges a connection's headers, and the fast path answers only requests with those same headers. Whatever else comes goes back to hyper unread. HTTP/2 has no fast path.
 
+These are single runs of **the tests' build,** which is far slower than a release, on a busy machine. Each gateway has one core, the log is replicated, and `bench` also sends 5,000 updates a second.
+
+| | Before | With the fast path |
+|---|--:|--:|
+| One gateway, 96 connections, answers a second | 34,000 | 65,000 |
+| The same in pipelines of 16 | | 203,000 |
+| 3,000 connections | 13,000 | 43,000 |
+| The same without a floor | 13,000 | 27,000 |
+| Two gateways, 40,000 a second from `bench`: p50 and p99, in ms | 14, and 2% missed | 0.5 and 12 |
+| The same without a floor | 204, and 1% missed | 7 and 93; with a profiler, 35 and 235 |
+| The same with a floor at 66,000 a second | | 88 and 224 |
+
+**So no target is shown to be met.** With 3,000 connections a gateway keeps 66% of its rate. The release build is yet to be timed.
+At 30,000 a second, half without a floor, a frozen worker and a killed one each failed none. Nor did a stall of both gateways for 2 s. The slowest read was 188 ms about a second after it, and 45 ms a second later.
+
 ## What a second reader found
 
 - With tokens, screenings that the gateway itself sent to the homes were charged twentyfold, and so held to 12,000 a second just when a worker had failed.
