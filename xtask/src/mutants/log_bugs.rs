@@ -105,7 +105,7 @@ pub const LOG_BUGS: &[Bug] = &[
         name: "A deposed leader alone proves the end of the log",
         caught_in: "quorum",
         file: "crates/state/quorum/src/client/mod.rs",
-        find: "if rules::is_quorum(self.voters.seats, weights.filter(|weight| *weight != Weight::Blank)) {",
+        find: "if rules::confirms(self.voters.seats, leader.term, words) {",
         replace: "if true {",
     },
     Bug {

@@ -18,7 +18,7 @@ use tidewater_model::Position;
 
 use crate::config::Config;
 use crate::node::Node;
-use crate::rules::Standing;
+use crate::rules::{PATIENCE_TICKS, Standing};
 use crate::status::{Room, Status};
 use crate::store::{Store, log_name};
 use crate::wire::{Answer, Call, Request};
@@ -27,6 +27,7 @@ use crate::wire::{Answer, Call, Request};
 pub const POLL_TIME: Duration = Duration::from_secs(1);
 const READ_BYTES: u64 = 1 << 20;
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+const ABSENCE_TICKS: u32 = 2 * PATIENCE_TICKS as u32;
 const ROOM_TICKS: u32 = 10;
 
 pub struct Group {
@@ -112,11 +113,13 @@ impl Group {
             if self.with(|node| node.origin()).is_some_and(|origin| origin != 0) {
                 self.may_found.store(false, Ordering::SeqCst);
             }
+            // A longer log that can never lead would keep voters in doubt waiting for good. So they get time without it.
+            let is_waited_for = self.with(|node| node.is_waited_for()) == Some(true);
             let problem = format!("its disk fails: {error}");
             if std::mem::replace(&mut *self.node.lock(), Err(problem.clone())).err() != Some(problem) {
                 tracing::error!("the voter of the {} log cannot use its disk: {error}", log_name(self.log));
             }
-            self.runtime.sleep(REOPEN_PAUSE).await;
+            self.runtime.sleep(if is_waited_for { self.config.tick * ABSENCE_TICKS } else { REOPEN_PAUSE }).await;
         }
     }
 

@@ -134,6 +134,17 @@ pub fn agreed(words: &[Word]) -> u64 {
     words.iter().map(|word| word.index).filter(has_quorum).max().unwrap_or(0)
 }
 
+/// Whether a leader of that term had all that was committed when these voters were asked, each of another seat. They
+/// come with their terms, their standings and their last markers in the leader's log.
+///
+/// A later leader would have needed the vote of one of those that know no later term. Only sure ones count. The answers
+/// come at different moments, so even the word of every seat may be that of two disks which were old one after the other.
+pub fn confirms(seats: usize, term: u64, voters: impl IntoIterator<Item = (u64, Standing, Point)>) -> bool {
+    let agreeing = voters.into_iter().filter(|(known_term, ..)| *known_term <= term);
+    let weights = agreeing.map(|(_, standing, last_marker)| weigh(standing, last_marker, false));
+    weights.filter(|weight| *weight == Weight::Sure).count() >= majority(seats)
+}
+
 /// Raft gives a vote again to the candidate that has it. But that may be another start, which has forgotten that it led.
 pub fn is_repeated_vote(term: u64, has_voted: bool, asked_for_term: u64) -> bool {
     has_voted && asked_for_term == term

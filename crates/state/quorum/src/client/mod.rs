@@ -22,7 +22,7 @@ use tidewater_model::hash::{below, mix};
 use self::reader::Reader;
 use self::voters::{STATUS_TIME, Voters, replaced};
 use crate::frame::RecordId;
-use crate::rules::{self, Weight};
+use crate::rules;
 use crate::status::Status;
 use crate::wire::{Answer, Request, cluster_tag};
 
@@ -160,8 +160,6 @@ impl Client {
     }
 
     /// The end of the log by one round trip to all voters, if a leader answers and enough sure ones know no later term.
-    ///
-    /// A later leader would have needed the vote of one of those, so nothing was committed that this one lacks.
     async fn confirmed_end(&self) -> Option<Position> {
         let mut asked = FuturesUnordered::from_iter((0..self.voters.seats).map(|seat| self.voters.status(seat)));
         let mut heard = Vec::<Status>::new();
@@ -169,9 +167,9 @@ impl Client {
             heard.extend(status.filter(|status| heard.iter().all(|other| other.seat != status.seat)));
             let is_ours = |it: &&Status| it.is_in_office && it.peers.len() == self.voters.seats;
             let Some(leader) = heard.iter().filter(is_ours).max_by_key(|it| it.term) else { continue };
-            let agreeing = heard.iter().filter(|it| it.origin == leader.origin && it.term <= leader.term);
-            let weights = agreeing.map(|it| rules::weigh(it.standing, leader.peers[it.seat].marker, false));
-            if rules::is_quorum(self.voters.seats, weights.filter(|weight| *weight != Weight::Blank)) {
+            let ours = heard.iter().filter(|it| it.origin == leader.origin);
+            let words = ours.map(|it| (it.term, it.standing, leader.peers[it.seat].marker));
+            if rules::confirms(self.voters.seats, leader.term, words) {
                 return self.voters.accepts_origin(leader.origin).then_some(leader.committed);
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tidewater_host::{Address, LogError, LogName, Network, Runtime, Watched, race};
 use tidewater_model::Position;
 
@@ -14,6 +14,8 @@ use crate::wire::{ANSWER, Answer, Call, Request};
 pub const STATUS_TIME: Duration = Duration::from_secs(1);
 /// The pause between two questions to one voter, while the leader is sought. It grows with the search.
 const SEARCH_PAUSE: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
+/// How long after one search has stopped another may take over.
+const TURN_TIME: Duration = Duration::from_millis(10);
 /// A leader that has not been heard from for this long is looked for again before it is sent a record.
 const FRESH_TIME: Duration = Duration::from_secs(2);
 
@@ -23,6 +25,7 @@ pub struct Leader {
     pub term: u64,
 }
 
+#[derive(Default)]
 struct View {
     addresses: Vec<Address>,
     /// That of the first log that answered, or 0.
@@ -32,6 +35,8 @@ struct View {
     leader: Option<Leader>,
     heard_at: Duration,
     committed: Position,
+    /// However many wait for a leader, one of them asks. A lock would not do, since its holder may not be polled again.
+    sought_until: Duration,
 }
 
 pub struct Voters {
@@ -41,8 +46,6 @@ pub struct Voters {
     pub runtime: Arc<dyn Runtime>,
     network: Arc<dyn Network>,
     view: Watched<View>,
-    /// However many wait for a leader, one of them asks.
-    searcher: futures::lock::Mutex<()>,
 }
 
 pub fn replaced() -> LogError {
@@ -58,17 +61,8 @@ impl Voters {
         network: Arc<dyn Network>,
     ) -> Self {
         let seats = addresses.len();
-        let view =
-            View { addresses, origin: 0, is_replaced: false, leader: None, heard_at: Duration::ZERO, committed: 0 };
-        Self {
-            cluster,
-            log,
-            seats,
-            runtime,
-            network,
-            view: Watched::new(view),
-            searcher: futures::lock::Mutex::new(()),
-        }
+        let view = View { addresses, ..View::default() };
+        Self { cluster, log, seats, runtime, network, view: Watched::new(view) }
     }
 
     pub fn address(&self, seat: usize) -> Address {
@@ -143,7 +137,15 @@ impl Voters {
     }
 
     async fn search<T>(&self) -> T {
-        let _turn = self.searcher.lock().await;
+        while !self.view.with(|view| view.sought_until <= self.runtime.now()) {
+            self.runtime.sleep(TURN_TIME).await;
+        }
+        let keep_turn = async {
+            loop {
+                self.view.with(|view| view.sought_until = self.runtime.now() + TURN_TIME);
+                self.runtime.sleep(TURN_TIME / 2).await;
+            }
+        };
         let began = self.runtime.now();
         let keep_asking = async |seat| {
             loop {
@@ -152,7 +154,7 @@ impl Voters {
                 self.runtime.sleep(pause).await;
             }
         };
-        join_all((0..self.seats).map(keep_asking)).await;
+        join(keep_turn, join_all((0..self.seats).map(keep_asking))).await;
         std::future::pending().await
     }
 

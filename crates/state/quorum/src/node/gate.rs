@@ -95,6 +95,17 @@ impl Node {
         })
     }
 
+    pub(super) fn reaches_quorum(&self) -> bool {
+        let is_live = |seat: &usize| *seat == self.config.seat || self.live_peer(*seat).is_some();
+        rules::is_quorum(self.peers.len(), (0..self.peers.len()).filter(is_live).map(|seat| self.weight_of(seat)))
+    }
+
+    /// Whether some voter in doubt gives way to this one's log.
+    pub fn is_waited_for(&self) -> bool {
+        let mut peers = self.others().filter_map(|seat| self.live_peer(seat));
+        peers.any(|peer| !peer.standing.is_sure() && peer.end < self.store().end())
+    }
+
     pub(super) fn is_cluster_new(&self) -> bool {
         let unheard = Word { index: 0, weight: Weight::Blank };
         let word = |(standing, end, has_waited)| rules::weigh_for_founding(standing, end, has_waited);

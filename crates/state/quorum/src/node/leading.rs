@@ -7,7 +7,7 @@ use tidewater_model::Position;
 use super::{HEARTBEAT_TICKS, Node, UNSETTLED_BYTES_MAX};
 use crate::config::{NO_ROOM, Proposal};
 use crate::frame::{Frame, RecordId};
-use crate::rules::{Point, Standing, Weight, majority};
+use crate::rules::{PATIENCE_TICKS, Point, Standing, Weight, majority};
 use crate::status::Room;
 use crate::store::log_name;
 use crate::wire::{Answer, raft_id};
@@ -88,9 +88,20 @@ impl Node {
         self.others().filter(has_room).filter(|seat| self.weight_of(*seat) == Weight::Sure).count()
     }
 
-    pub(super) fn tick_as_leader(&mut self) {
+    /// Whether a follower reaches a seat that has long been silent here.
+    fn is_outreached(&self) -> bool {
+        let is_lost = |seat: &usize| self.peers[*seat].as_ref().is_none_or(|it| !it.is_live(self.now, PATIENCE_TICKS));
+        let followers = self.others().filter(|seat| self.live_peer(*seat).is_some());
+        followers.filter_map(|seat| self.peers[seat].as_ref()).any(|follower| {
+            self.others().filter(is_lost).any(|seat| follower.reached.get(seat).is_some_and(Option::is_some))
+        })
+    }
+
+    pub(super) fn tick_as_leader(&mut self, is_late: bool) {
         let majority = majority(self.peers.len());
-        if 1 + self.others().filter_map(|seat| self.live_peer(seat)).count() < majority {
+        // Without a quorum it stays, to bring voters up to date, unless its followers' loyalty keeps them from a better one.
+        let live = 1 + self.others().filter_map(|seat| self.live_peer(seat)).count();
+        if live < majority || (!self.reaches_quorum() && self.is_outreached()) {
             tracing::warn!("giving up the lead of the {} log: too few voters answer", log_name(self.log));
             return self.step_down();
         }
@@ -99,7 +110,8 @@ impl Node {
             return self.step_down();
         }
         (0..self.peers.len()).for_each(|seat| self.give_marker(seat));
-        if self.now.is_multiple_of(HEARTBEAT_TICKS) {
+        // The followers' clocks have run on while this one stood still.
+        if is_late || self.now.is_multiple_of(HEARTBEAT_TICKS) {
             self.raft.ping();
             self.absorb();
         }

@@ -164,6 +164,8 @@ impl Node {
             return Err("this seat has lost the summary of its log; move its segments away to start it empty".into());
         }
         self.is_vouched_for = true;
+        // The others may have a later marker for its seat, of a replacement that was given up, and it cannot know.
+        self.store_mut().drop_marker();
         self.store_mut().trust_disk();
         Ok(())
     }
@@ -198,7 +200,7 @@ impl Node {
             return self.step_down();
         }
         if self.leads() {
-            self.tick_as_leader();
+            self.tick_as_leader(late_ticks > 0);
         } else {
             self.consider_founding();
             self.consider_standing();

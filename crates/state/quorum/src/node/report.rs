@@ -55,9 +55,7 @@ impl Node {
         if !self.leads() {
             return None;
         }
-        let is_live = |seat: &usize| *seat == self.config.seat || self.live_peer(*seat).is_some();
-        let weights = (0..self.peers.len()).filter(is_live).map(|seat| self.weight_of(seat));
-        if !crate::rules::is_quorum(self.peers.len(), weights) {
+        if !self.reaches_quorum() {
             return Some("too few of the log's voters are up and have caught up".into());
         }
         let refuses = if self.log == tidewater_host::LogName::Updates {
@@ -81,6 +79,9 @@ impl Node {
         } else if matches!(self.standing(), Standing::Sure { marker } if marker < holder.at && holder.start != self.start)
         {
             Some(format!("{} has taken its seat", holder.address))
+        } else if self.store().is_misplaced() {
+            let (found, set) = (self.store().summary().seat, self.config.seat);
+            Some(format!("its folder is that of seat {found}, and the order of the coordinators gives it seat {set}"))
         } else if self.room() != Room::Ample {
             Some("its disk is nearly full".into())
         } else {

@@ -38,6 +38,8 @@ pub struct Extent {
 
 pub struct Store {
     log: LogName,
+    /// The voter's. The summary keeps its own until the voter is sure in this one, so a slip in the settings can be undone.
+    seat: usize,
     segment_bytes: u64,
     cache_bytes: u64,
     /// Here its terms and segments go on to the log's end. Only their settled part is saved.
@@ -80,6 +82,7 @@ impl Store {
     pub fn new(log: LogName, summary: Summary, segment_bytes: u64, cache_bytes: u64) -> Self {
         Self {
             log,
+            seat: summary.seat,
             segment_bytes,
             cache_bytes,
             tail: VecDeque::new(),
@@ -115,7 +118,16 @@ impl Store {
     }
 
     pub fn standing(&self) -> Standing {
-        self.marker.map_or(self.summary.standing, |marker| Standing::Sure { marker })
+        match self.marker {
+            Some(marker) => Standing::Sure { marker },
+            None if self.is_misplaced() => Standing::Damaged,
+            None => self.summary.standing,
+        }
+    }
+
+    /// Whether the folder is another seat's.
+    pub fn is_misplaced(&self) -> bool {
+        self.summary.seat != self.seat && self.summary.standing != Standing::Empty
     }
 
     pub fn last(&self) -> Position {
@@ -261,7 +273,7 @@ impl Store {
                 self.summary.markers[seat] = marker;
             }
         }
-        let own = &self.summary.markers[self.summary.seat];
+        let own = &self.summary.markers[self.seat];
         if own.start == start && own.at.index <= settled.min(self.synced) && self.marker != Some(own.at) {
             (self.marker, self.must_note) = (Some(own.at), true);
             self.trust_disk();
@@ -320,6 +332,12 @@ impl Store {
     /// The disk is no longer known to lack anything.
     pub fn trust_disk(&mut self) {
         self.must_save |= std::mem::replace(&mut self.summary.standing, Standing::InDoubt) != Standing::InDoubt;
+        self.must_save |= std::mem::replace(&mut self.summary.seat, self.seat) != self.seat;
+    }
+
+    /// Gives up being sure by an earlier start's marker.
+    pub fn drop_marker(&mut self) {
+        self.must_note |= self.marker.take().is_some();
     }
 
     /// Has the summary catch up, so that a start has little to read, and makes sure that the folder is still this one.

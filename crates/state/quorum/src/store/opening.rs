@@ -57,8 +57,8 @@ impl Store {
 
         let mut store = Self::new(log, summary, config.segment_bytes, config.cache_bytes);
         store.cuts.extend(rewrite);
-        let mut is_damaged = store.summary.seat != config.seat;
-        store.summary.seat = config.seat;
+        store.seat = config.seat;
+        let mut is_damaged = false;
         if store.summary.standing == Standing::Damaged && store.summary.origin == 0 && store.summary.settled == 0 {
             store.orphans.extend(files.keys());
         } else {
@@ -72,7 +72,8 @@ impl Store {
         }
 
         let note = disk.note(log_name(log)).and_then(|bytes| NOTE.decode::<Option<Note>>(&bytes).ok()?);
-        match note.filter(|note| !is_damaged && note.covers(store.note(store.last()).progress)) {
+        let is_sound = !is_damaged && !store.is_misplaced();
+        match note.filter(|note| is_sound && note.covers(store.note(store.last()).progress)) {
             Some(note) => {
                 // Nobody has been told of anything later, and its sync may have failed.
                 store.marker = note.marker;

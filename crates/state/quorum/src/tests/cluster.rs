@@ -318,10 +318,11 @@ impl Cluster {
         }))
     }
 
-    /// What a machine's files hold, read as those of a stopped one.
+    /// What a machine's files would hold after a power cut.
     pub fn read_disk(&mut self, machine: usize) -> Result<BTreeMap<Position, Bytes>, String> {
         let disk = SimDisk::new(self.world.clone());
         disk.state().contents = self.copy_disk(machine);
+        disk.state().contents.drop_unsynced();
         let read = self.spawn(async move {
             let (mut reader, mut records) = (SeatReader::open(disk, LOG).await?, BTreeMap::new());
             while let Some(entry) = reader.next().await? {

@@ -7,4 +7,5 @@ mod histories;
 mod machines;
 mod rules;
 mod service;
+mod stalls;
 mod world;
