@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -68,6 +69,8 @@ impl Drop for SeatThreads {
 pub struct Seat {
     voter: Arc<Voter>,
     threads: SeatThreads,
+    /// Whether the store has shown that the cluster is not new.
+    has_past: AtomicBool,
 }
 
 impl Seat {
@@ -90,7 +93,7 @@ impl Seat {
             let (runtime, network) = (TokioRuntime::new()?, TcpNetwork::new(node::identity(settings)?));
             Voter::start(config, Arc::new(runtime), Arc::new(network), Arc::new(disk), getrandom::u64()?)
         };
-        Ok(Self { voter: Arc::new(voter), threads })
+        Ok(Self { voter: Arc::new(voter), threads, has_past: AtomicBool::new(false) })
     }
 
     pub fn voter(&self) -> &Voter {
@@ -134,7 +137,9 @@ impl Seat {
     }
 
     fn trouble(&self) -> Option<String> {
-        LogName::BOTH.into_iter().find_map(|log| trouble(&self.voter.status(log)))
+        LogName::BOTH
+            .into_iter()
+            .find_map(|log| trouble(&self.voter.status(log), self.has_past.load(Ordering::Relaxed)))
     }
 
     /// Serves its port until it stops. What is not for the voter goes to `others`, on the caller's threads.
@@ -146,21 +151,22 @@ impl Seat {
     /// Lets empty seats begin a log, once the store has shown that no cluster has had one. Until then they could be those
     /// of a cluster that has lost its disks, or whose log is elsewhere.
     pub async fn found_if_new(&self, host: &Host) -> Infallible {
-        if tidewater_coordinator::find_cluster_in_store(host).await.is_none() {
-            self.voter.allow_founding();
+        match tidewater_coordinator::find_cluster_in_store(host).await {
+            None => self.voter.allow_founding(),
+            Some(_) => self.has_past.store(true, Ordering::Relaxed),
         }
         std::future::pending().await
     }
 
     /// Returns once its port and its folder are free.
     pub async fn stop(self) -> Result<()> {
-        let Self { voter, mut threads } = self;
+        let Self { voter, mut threads, .. } = self;
         drop(voter);
         Ok(spawn_blocking(move || drop(threads.0.take())).await?)
     }
 }
 
-fn trouble(status: &Status) -> Option<String> {
+fn trouble(status: &Status, has_past: bool) -> Option<String> {
     let silent = status.peers.iter().enumerate().filter(|(seat, peer)| !peer.is_live && *seat != status.seat);
     let silent = silent.map(|(_, peer)| &peer.address).join(", ");
     Some(match status {
@@ -168,6 +174,7 @@ fn trouble(status: &Status) -> Option<String> {
         Status { leader: Some(_), standing, .. } if standing.is_sure() => return None,
         Status { leader: Some(_), .. } => "this seat of the log is catching up".into(),
         _ if !silent.is_empty() => format!("the log has no leader, and these coordinators do not answer: {silent}"),
+        Status { origin: 0, .. } if !has_past => "the log begins once the coordinators have reached the store".into(),
         _ => "the log has no leader, since too few of the coordinators' disks have it. If it is still in Kafka or a \
               folder, run `tidewater convert`. If the disks are lost, put them back, or restore a backup"
             .into(),

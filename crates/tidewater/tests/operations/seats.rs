@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use tidewater_client::{Client, Credentials, SeatState, Wanted};
-use tidewater_harness::{Folder, PATIENCE, Ports, Process, await_page, wait_for};
+use tidewater_harness::{Folder, PATIENCE, Ports, Process, S3_CREDENTIALS, await_page, wait_for};
 
 use crate::roles::await_output;
 use crate::{assert_refused, extend_and_check, tidewater};
@@ -178,6 +178,17 @@ async fn a_folder_log_is_converted_through_the_coordinators_and_nothing_starts_o
 
     let into = ALL.map(|number| format!("--into={}", machines.home(number).join("data/coordinator").display()));
     assert_refused(convert().args(into), "the old logs may lack acknowledged writes");
+}
+
+#[test]
+fn new_seats_whose_store_is_late_say_that_they_wait_for_it() {
+    let machines = Machines::init();
+    let store = format!("--store=s3://bucket?endpoints=http://{}:{}", machines.host(0), machines.ports.at(9));
+    let start = |number| Process::spawn(machines.command(number, &["coordinator", &store]).envs(S3_CREDENTIALS));
+    let coordinators = ALL.map(start);
+    let metrics = format!("{}:{}", machines.host(0), machines.ports.at(0) + 102);
+    await_page(&metrics, "/readyz", "the log begins once the coordinators have reached the store");
+    drop(coordinators);
 }
 
 #[tokio::test]
