@@ -15,4 +15,4 @@ Gzip can unpack 256 kB to 260 MiB, which is half of what zstd could before.
 
 A batch's records are now parsed on up to four threads while the broker is asked. Parsing the next batch during a write was not tried: the feed's place is taken from the library's, which must not be ahead of what is applied.
 
-The new rate has not been measured.
+With the broker 2 ms away and the logs in a folder, in turn and in the tests' build, a partition gave 49,000 and 52,000 calls a second before, and **220,000 and 172,000** after. The target of 250,000 is not shown to be met. The two changes were not timed apart.
