@@ -15,6 +15,9 @@ The score was kept from falling by constraints on its trees, which cost recall, 
 
 The walk needs each vertex's present row, which a resize moves to another home. So such a rule gets a gap at each term, and its feed catches up. A history has no changes of ids, so these alerts leave `community` out.
 
+`degrees` and `activity` still do not run by default, which they would if they cost under a tenth. Replayed alone, twice, on 100,000 subscribers with fields and a busy machine, their computing and publishing took 3.6 and 3.0 µs an update between them, where all of a replay of `suspicion` took 11.6 and 13.0.
+A replay runs one program, so that may count some work twice. In a lightly loaded cluster they added 8% to 26% to the workers' memory.
+
 ## Closing an alert
 
 Opening is by crossings, which miss nothing. Closing could be too, but `--until` usually holds for nearly everyone, and its crossings would be of the whole graph. So the feed asks about its open alerts alone.
