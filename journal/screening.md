@@ -98,6 +98,7 @@ At 30,000 a second, half without a floor, a frozen worker and a killed one each 
 
 A read that was given up dropped its connection, so a stall ran `bench` out of ports. Now a connection waits for its answer, a read that is too late is never sent, and 16 connections are opened at a time.
 Reads over 200 ms old wait behind newer ones, so that a backlog does not delay those too. At first the oldest of them went first, and so were given up on their way.
+Two gateways of the tests' build shared a core, and were stalled for 7 s under 8,000 single reads a second. Reads that were due during the stall were missed, a fifth of all. Within about 2 s the slowest took 138 ms. At 22,000 a second they answered 16,000, and `bench` did not get stuck.
 
 ## What did not work, or was not tried
 
