@@ -93,6 +93,10 @@ pub(crate) mod leader_cadence {
 pub(crate) mod leader_catch_up {
     /// A superstep that is not shorter than the last by one part in this many has found the stream's own pace.
     pub(crate) const DWINDLING_MIN: u32 = 10;
+    /// A backlog that has lasted for so many portions, about a minute, puts checkpoints off no longer.
+    pub(crate) const PORTIONS_MAX: u32 = 240;
+    /// During a backlog, a migration step follows one portion in so many.
+    pub(crate) const PORTIONS_PER_STEP: u32 = 8;
 }
 
 pub(crate) mod leader_declaring {

@@ -103,6 +103,8 @@ pub(super) struct Applied {
     pub has_import: bool,
     /// Whether replaying it would take about as long as loading the whole graph.
     pub is_large: bool,
+    /// Whether it leaves about as many updates as one superstep takes, or more.
+    pub is_portion: bool,
     /// Whether its last record is a meeting.
     pub is_meeting: bool,
     /// Whether it passes over a cutoff that another replica may show.
@@ -495,6 +497,7 @@ impl LogApplier {
             is_full_run: full_run.is_some(),
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
+            is_portion: full_run.is_none() && self.read_ahead.bytes() / UPDATE_BYTES >= self.portion(),
             is_meeting: self.meeting == Some(sequencer.position()),
             is_leap: false,
             taken: std::mem::replace(&mut self.taken, LogRange::empty(sequencer.position())),

@@ -76,6 +76,11 @@ impl ReadAhead {
         self.queue.until(|queue| (queue.bytes >= bytes).then_some(())).await;
     }
 
+    /// How many they have now.
+    pub(super) fn bytes(&self) -> u64 {
+        self.queue.with(|queue| queue.bytes)
+    }
+
     /// Fails if no record can follow those that have been taken.
     pub(super) fn check(&self) -> Result<(), EpochError> {
         self.queue.with(|queue| queue.failure.clone().filter(|_| queue.records.is_empty())).map_or(Ok(()), Err)

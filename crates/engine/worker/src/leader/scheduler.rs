@@ -157,6 +157,7 @@ impl Scheduler {
             is_full_run,
             has_import,
             is_large,
+            is_portion,
             is_meeting,
             is_leap,
             taken: _,
@@ -184,6 +185,7 @@ impl Scheduler {
         if is_full_run {
             self.catch_up = CatchUp::BEGUN;
         }
+        self.catch_up.begin_superstep(is_portion);
         if is_meeting {
             self.pin_requests.append(&mut self.meeting_pin_requests);
         }
@@ -216,7 +218,9 @@ impl Scheduler {
                 self.pacing.load_allowance(control.orders().migration_bytes_per_s, now)
             },
             effort: self.pacing.effort(self.last_duration(), now),
-            is_placement_paused: self.replica_lag.is_alone(now) || self.replica_lag.is_late(now),
+            is_placement_paused: self.catch_up.is_placement_paused()
+                || self.replica_lag.is_alone(now)
+                || self.replica_lag.is_late(now),
             overdue_after: self.pacing.overdue_after(),
             amendment: self.amendment(control).cloned(),
         }
