@@ -11,6 +11,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 |---|---|
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
 | [superstep-chain](superstep-chain.md) | The waits between a cutoff and a read, and overlapping them with the next superstep |
+| [superstep-size](superstep-size.md) | Supersteps 20 ms apart under a stream, portions of a backlog, and the leader's serial work |
+| [lanes-threads](lanes-threads.md) | Two cores behind one trait, and the pool of threads that runs a worker's lanes |
 | [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
 | [lasting-alerts](lasting-alerts.md) | Stored rules on several programs, and alerts that stay open |
 | [fault-model](fault-model.md) | Attempts to refute that four bugs cannot be mended, and what became of each bug of release 0.1.0 |

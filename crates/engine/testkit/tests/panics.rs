@@ -74,9 +74,10 @@ fn each_is_blamed_on_its_program() {
         let catalog = Catalog::default()
             .with_converging("wcc", move |_| Ok(Cracked(Wcc, method)))
             .with_triangles("lcc", move |_| Ok(Cracked(Lcc, method)));
-        let failure =
-            rehearse(CoreKind::Paged, &catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
         let cause = if method == "misfit" { Cause::Misfit } else { Cause::Panic };
-        assert_eq!(failure.map(|it| (it.program, it.cause)), Some((name.into(), cause)), "{method}");
+        for core in [CoreKind::Paged, CoreKind::Lanes] {
+            let failure = rehearse(core, &catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
+            assert_eq!(failure.map(|it| (it.program, it.cause)), Some((name.into(), cause)), "{method} on {core:?}");
+        }
     }
 }
