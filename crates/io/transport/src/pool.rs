@@ -261,7 +261,7 @@ mod tests {
     fn a_long_phase_gets_every_thread() {
         let (lanes, others) = (on_threads(5, 4), Barrier::new(4));
         // The first lane shows how long they are. None of the others can end until all of them have begun.
-        lanes.run(&|lane| if lane == 0 { work_for(4 * WORK_PER_THREAD) } else { drop(others.wait()) });
+        lanes.run(&|lane| if lane == 0 { work_for(4 * WORK_PER_THREAD) } else { _ = others.wait() });
     }
 
     #[test]
@@ -272,7 +272,7 @@ mod tests {
             for round in 0..10 {
                 lanes.run(&|_| match (round, superstep) {
                     (2, ..4) => work_for(4 * WORK_PER_THREAD),
-                    (2, _) => drop(all.wait()),
+                    (2, _) => _ = all.wait(),
                     _ => {}
                 });
             }
@@ -294,7 +294,7 @@ mod tests {
         let job = |lane: usize| {
             match lane {
                 0 => work_for(4 * WORK_PER_THREAD),
-                _ => drop(others.wait()),
+                _ => _ = others.wait(),
             }
             ended.fetch_add(1, Relaxed);
             if lane >= 2 {
