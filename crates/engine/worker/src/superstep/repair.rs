@@ -107,6 +107,9 @@ impl Driver<'_> {
         self.enter_term(epoch);
 
         let Staged { results: stable, log_checksum } = self.return_to_stable().await?;
+        if !has_all_results(epoch, &stable.table.layout().epoch) {
+            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
+        }
         self.publisher.go_back_to(&stable);
         self.tell_parts_of_term();
         timer.end("undo");
@@ -174,5 +177,32 @@ impl Driver<'_> {
             return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
         }
         Ok(adopted)
+    }
+}
+
+/// Whether every bucket has a holder of the `stable` term among the `survivors`. A coordinator goes by the last term that
+/// it logged, whose handover may have been undone. Lost rows would be missed later, but a lost ranking would not.
+fn has_all_results(survivors: &Epoch, stable: &Epoch) -> bool {
+    stable.buckets().runs().iter().all(|run| run.holders.ranks().any(|rank| survivors.has_rank(rank)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::homes::{BUCKETS, BucketRun, Holders, RANKING_BUCKET};
+    use tidewater_protocol::term::Amendment;
+
+    use super::*;
+
+    #[test]
+    fn a_ranking_that_was_only_about_to_leave_the_lost_workers_is_lost() {
+        let moved = |epoch: &Epoch, buckets, home, backup| {
+            let moves = vec![BucketRun { buckets, holders: Holders { home, backup: Some(backup) } }];
+            Amendment { moves, ..Amendment::after(epoch) }.apply_to(epoch).unwrap()
+        };
+        let earlier = moved(&Epoch::on_machines("abcd".chars()), 0..BUCKETS, 2, 3);
+        let stable = moved(&earlier, 0..RANKING_BUCKET, 0, 1);
+        let logged = moved(&stable, RANKING_BUCKET..BUCKETS, 0, 1);
+        let survivors = Amendment::repair(&logged, vec![2, 3], "lost").unwrap().apply_to(&logged).unwrap();
+        assert!(has_all_results(&survivors, &logged) && !has_all_results(&survivors, &stable));
     }
 }
