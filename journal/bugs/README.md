@@ -359,6 +359,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A relay could merge its senders' instalments into a frame of over 2 GiB](relay-merges-frames-past-the-limit.md)
 - [A running feed applied calls of a topic that was made anew, and its own advice then applied them again](remade-topic-counts-calls-twice.md)
 - [Calls in a topic that was made anew were dropped as repeats](remade-topic-drops-calls.md)
+- [A repair lost the ring list, if its bucket was about to leave the lost workers](repair-loses-a-ranking-that-was-about-to-move.md)
 - [While the store was down, a repaired worker was not taken back](repaired-worker-stays-out-without-the-store.md)
 - [With replicas, a repeated alert had another superstep](repeated-alert-has-another-superstep.md)
 - [A field that a record had twice was read by guessing](repeated-field-is-guessed.md)
