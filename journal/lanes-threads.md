@@ -32,11 +32,21 @@ These are medians of three alternate runs of the replay, on one worker with 100,
 
 The mean failed because a superstep has a few long phases among many that are nearly empty. So a long one began alone, and called for help only after its first lane. A phase is now known by its closure's table of methods, and by how often it has come in this superstep, since round 1 has far more work than round 4. Calling for help after a slow lane remains, for surprises.
 
+At first a caller that had lost its core, and ran no lane, took the phase for a short one. The next then got too few threads, which hung a test that needs them all.
+
 Small supersteps still cost more on three lanes than on one, though they stay on one thread: each lane has its own lists and mail.
 
 ## Real clusters
 
-CLUSTERS
+These ran once each, unverified, with a million subscribers, 8 writers and the local log. Eight cores held everything, the gateways and the load too, so threads waited for a core for up to half of their time. Only the CPU says much.
+
+| Core | Workers × threads | Updates a second | Workers' µs an update | Freshness p50 / p99, ms |
+|---|---|--:|--:|--:|
+| `paged` | 4 × 1 | 182,000 of 200,000 | 20.0, at 220,000 a superstep | 2,320 / 3,686 |
+| `lanes` | 4 × 2 | 203,000 | 17.5, at 42,000 | 371 / 769 |
+| `lanes` | 2 × 4 | 298,000 | 10.8, at 290,000 | 1,657 / 2,916 |
+
+The last one's supersteps took 0.8 s, so the [cap on them](superstep-size.md) did not hold there. Neither did it on the paged core, at 1.1 s. Presumably larger portions went over a third faster; that was not looked into.
 
 The very first run had a median freshness of 1.3 s, while its workers used 1.5 cores of 8. The same build and options gave 37 ms minutes later. The machine's load average was 34 at the time, but the cause was not found.
 

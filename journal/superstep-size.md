@@ -26,7 +26,7 @@ A superstep now takes about 250 ms of work. The hard part is that some superstep
 
 **The rule that was built** remembers the latest superstep of each size, by powers of two, for a minute. A portion is what fits in 250 ms, but no smaller than the smallest size that has been seen to go at three quarters of the pace of every larger one. Until there is such a size, portions grow fourfold. In the unit tests' model, a million updates at 5 µs each take supersteps of 240 to 250 ms, and with a fixed cost of 240 ms or 3 s they take five supersteps.
 
-- So the cap may cost up to a quarter of the peak rate, and supersteps are longer than 250 ms wherever it would cost more. Three real machines with 40 million subscribers settled at 470 ms.
+- So the cap may cost up to a quarter of the peak rate, and supersteps are longer than 250 ms wherever it would cost more. Three real machines with 40 million subscribers settled at 470 ms, and [two overloaded runs](lanes-threads.md#real-clusters) at about a second.
 - Repeats and calls outside the window do not count, since they cost nothing.
 - A backlog that is quicker to compute from scratch is still one full run.
 - Among replicas only a proposed cutoff is capped. One that lags must still leap.

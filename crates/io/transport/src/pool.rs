@@ -127,10 +127,12 @@ impl LaneRunner for Pool {
         let mut panic = shared.panic.lock();
         shared.all_finished.wait_while(&mut panic, |_| !is_finished());
 
-        // A long phase says that the next is worth every thread, and no more than that.
-        let work = if own_lanes > 0 { lane_work * count as u32 } else { began.elapsed() };
-        let work = work.min(2 * WORK_PER_THREAD * (self.helpers.len() as u32 + 1));
-        *recent_work = (*recent_work + work) / 2;
+        // A caller that lost its core, and ran no lane, has learned nothing. A long phase says that the next is worth every
+        // thread, and no more than that.
+        if own_lanes > 0 {
+            let work = (lane_work * count as u32).min(2 * WORK_PER_THREAD * (self.helpers.len() as u32 + 1));
+            *recent_work = (*recent_work + work) / 2;
+        }
         if let Some((_, payload)) = panic.take() {
             resume_unwind(payload);
         }
