@@ -269,7 +269,10 @@ async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verd
     let epoch = protected(&load.cluster).await?.number;
     while_answered(&load.cluster, load.during(Box::pin(scene))).await?;
     // A scene may end as its last repair is logged, and a full run that overtook that repair would rightly end the epoch.
-    until(&load.cluster, "repaired", "the last repair ended", |state| !state.replica(0).is_repairing()).await?;
+    if load.cluster.control().replica(0).is_repairing() {
+        let ending = until(&load.cluster, "repaired", "the last repair ended", |it| !it.replica(0).is_repairing());
+        load.during(ending).await?;
+    }
     load.asks_for_full_runs.store(true, Ordering::Relaxed);
     stays_in_epoch(load, epoch).await
 }
