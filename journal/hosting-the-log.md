@@ -65,6 +65,7 @@ Records of the benchmark at 200,000 updates a second, compressed one by one, on 
 | zstd, level 3 | 0.64 | 0.52 | 8.2 | 2.7 |
 
 Ten times longer records leave 0.60 and 0.51. It is a wrapper around `Log`, so the records' format, the witnesses' checksums and backups do not change.
+On a running cluster a seat took 27 MB in the place of 45, in each of three pairs of runs. Their times were spoilt by other work on the machine.
 It is on unless all coordinators are on loopback, where there is no link to spare and every reader's CPU is the workers' own.
 
 ## The simulator
@@ -84,6 +85,38 @@ rightly, since that takes no append. The fault now refuses both.
 
 ## Real processes
 
-With `TIDEWATER_TEST_LOG=replicated`, the old fault tests run on five seats. One cannot pass, and shows a real change:
-`scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery` freezes every coordinator, and that now stops the log too, so a read
-without `min_superstep` cannot learn its floor. The tests of partitions lay out Kafka's machines themselves, and have not been ported.
+The acceptance check passed on five seats and on three, with coordinators killed, frozen and wiped, and a crash of everything.
+
+With `TIDEWATER_TEST_LOG=replicated`, the old fault tests run on seats. Most that start their cluster by `up` were run once, and passed:
+a storm, repairs, resizing, replicas, checkpoints, overload and full disks. Two failed, and are not mended.
+
+- `scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery` freezes every coordinator. That now stops the log too, so a read
+  without `min_superstep` cannot learn its floor.
+- `writes_that_a_full_store_has_stopped_resume_once_it_has_room` leaves each coordinator 60 MiB, and writes did not resume. The likely cause,
+  not confirmed, is that the seat takes half of that, so the witness never completes the segment of 32 MiB that it would free. The seat
+  frees nothing for an hour, since a full disk does not hasten trimming. Both need an answer before this log is the default.
+
+The tests of partitions lay out Kafka's machines themselves, and have not been ported. The witnesses' rebuilds on small disks were not run.
+
+## Speed
+
+`bench --workers 2 --programs degrees --subscribers 100000 --repeats 0.9 --writers 8 --rate 200000 --verify full`, in the profile `fast`,
+with the witnesses, without TLS or compression, and **with folders in memory.** Eight cores of a busy machine. Every run verified. Times are
+in ms, and include the writers' 4 ms of batching.
+
+| Three runs of 6 s, in turn | Acknowledged, p50 / p99 | Freshness, p50 | Coordinators' cores |
+|---|---|---|---|
+| Five seats | 6.2/13.9, 6.4/14.9, 5.2/10.4 | 32, 33, 24 | 2.7 to 3.1 |
+| The local log | 4.5/9.2, 4.2/8.5, 4.3/8.6 | 23, 21, 22 | 1.0 to 1.1 |
+
+| The longest acknowledgement | Killed, and restarted at once | Frozen for 2 s |
+|---|--:|--:|
+| The leader | 128, 134, 140 | 205, 215, 219 |
+| A follower | 23, 27, 29 | 26, 27, 38 |
+
+Offered 2M updates a second, it took 1.23M and 1.26M, and offered 1M it took 0.89M and 0.96M. The two workers were full, results fell
+seconds behind, and the machine's load average was over 100. So that is no measure of the log's own limit.
+
+**On separate machines it was far slower, and the cause is not known.** With five coordinators of one core, 2 ms apart, and call fields,
+acknowledgements took 166 to 270 ms at p50. The leader's core was 70% busy and 30% stolen, and it counted three times as many bytes sent as
+the others received, which points to retransmissions. That has not been reproduced.
