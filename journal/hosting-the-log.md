@@ -88,7 +88,8 @@ rightly, since that takes no append. The fault now refuses both.
 The acceptance check passed on five seats and on three, with coordinators killed, frozen and wiped, and a crash of everything.
 
 With `TIDEWATER_TEST_LOG=replicated`, the old fault tests run on seats. Most that start their cluster by `up` were run once, and passed:
-a storm, repairs, resizing, replicas, checkpoints, overload and full disks. Two failed, and are not mended.
+a storm, repairs, resizing, replicas, checkpoints, overload and full disks. That of replicas under the learned score was stopped after 400 s
+on crowded cores, still making progress. Two failed, and are not mended.
 
 - `scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery` freezes every coordinator. That now stops the log too, so a read
   without `min_superstep` cannot learn its floor.
