@@ -48,6 +48,12 @@ The study measured digests, the bit for zeros and quiet neighbours in its protot
 |---|---|
 | Using up all rounds' margins in one loop, with a copy of it for two rows of zeros | Not seen apart: the build changed with it, and an update went from 55,700 instructions in all to 55,300 |
 | Shared handsets by a hash, their users' pages edited in place, each loud neighbour resolved once, and an unrolled CRC | 55,300 to 53,300, with some of the applier's changes |
+| Small values in a summary of eight bytes, in place of a row; a full run's value sent only if it differs from the round before; a full run's intersections reading only neighbours | **No gain was shown.** Computing took 22,600 instructions against 22,300, and the times are hidden by the change below |
+
+An update with fields now takes 43,800 instructions in all on one worker and 51,500 on four, where the targets were 37,000 and 45,000. Functions of the rounds and the program have 22,600 and 23,600 of those, where the target was 19,000. That includes the digests, at about 4,200, and leaves out library code that is not inlined.
+
+**The table above is of an earlier build, and the last one is slower in the replay.** Side by side on one core, at 0.4M subscribers on four workers, `fraud` went from 9.1 to 13.0 µs of computing, where the paged core takes 11.8, and `suspicion` from 4.6 to 5.9. On one worker of 0.7M, `fraud` went from 7.2 to 9.7.
+The likely cause is that regions under 16 MiB no longer ask for huge pages: 18 MB of the process were on them, against 154 MB before. The two builds differ in the last three levers too, and the causes were not separated.
 
 ## Where the time goes
 
