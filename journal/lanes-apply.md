@@ -50,13 +50,16 @@ That leaves about 15,500, a tenth over the aim. The paged core shares the third 
 The largest piece is now editing a tie, at 900 instructions, 3.9 times an update. No part of that stands out: 150 check the block's CRC, 110 patch it, 150 are the graph's checksums, and most of the rest finds the block again for each step.
 
 Without fields, at 1M subscribers on 4 workers and one thread, applying took 1.67 µs an update where the paged core took 3.48.
+At 4M it took 1.27 µs on one worker and 2.28 on four, of 5.29 and 9.58 for the whole superstep. An import took 2.59 and 3.23 µs an edge, of which the plan was 1.0 and loading 1.07 and 1.34.
 
 ## A partitioner on each lane
 
 With few large workers, the plan for an import ran on one thread of each. The partitioner was already written for many peers, so each lane is now a peer of its own, and only the number of parts stays that of the workers.
 On 4 workers with 8 threads, the plan took 0.40 µs an edge by the clock and 1.40 of CPU, against 0.95 on one thread. The first worker's cut was 15.4%, against 16.0%.
 
-The adaptive policy's look at the vertices that a superstep has changed is shared among the lanes too, each with the budget that a whole worker had. Otherwise a few large workers would have kept up with a fifth of the changes that many small ones do. Its passes and offers still run on one thread.
+The adaptive policy's look at the vertices that a superstep has changed is shared among the lanes too, each with the budget that a whole worker had. Otherwise a few large workers would have kept up with a fifth of the changes that many small ones do. Its passes and offers still run on one thread. What that gains was not measured, and nor was unpacking chunks ahead.
+
+Placed by the policy alone, 40,000 subscribers on 6 workers had a cut of 13.5% on lanes and 13.1% on the paged core.
 
 ## What failed
 
