@@ -5,6 +5,7 @@ mod disk;
 mod disks;
 mod histories;
 mod machines;
+mod model;
 mod rules;
 mod service;
 mod stalls;
