@@ -69,7 +69,7 @@ for two empty disks of three would have them outvote the survivor.
 | Seats stand in turn, 20 ms apart, after 150 ms | Random timeouts | No split votes. Terms without a leader double the wait, for slow disks |
 | A voter whose own ticks come late waits three times that much longer | A longer timeout | Failover stays quick on a sound machine |
 
-`proven_end` is one round trip to all voters: a leader, and a quorum by the rules that knows no later term. Otherwise it appends.
+`proven_end` is one round trip to all voters: a leader, and a majority of sure voters that know no later term. Otherwise it appends.
 `Config::admit` is where the leader decides on each record. Today it only keeps the disks' margin.
 
 ## The simulation
@@ -96,6 +96,75 @@ a greeting, which leaves that rule very little to do.
 
 Three earlier kinds of failure were the checker's own: it read a disk before a slow sync had ended, and
 it waited for damage to be mended in unused bytes of a summary, and in a file that had been trimmed.
+
+## The model
+
+Someone who had not written the log (a model, too) then tried to break it. [`tests/model`](../crates/state/quorum/src/tests/model/mod.rs)
+has stateright try every history of an abstract Raft whose decisions are made by the real `rules.rs`. A vote or an acknowledgement may be
+counted after its disk has forgotten it. An old disk has any earlier part of its own log. Files, trims and the gate are not in it, and the
+two seconds' wait is taken either to be in vain or to hear everyone. Most rows have one election and one record. CI runs the small ones.
+
+| What goes wrong, with five seats | States, all safe | A breach is found without |
+|---|--:|---|
+| One old or empty disk, and a reader | 42,000 | Doubt in elections, in commits or in reads; the note's check |
+| The same, with two elections and no reader | 212,000 | The ban on repeated votes |
+| Two machines in a seat, and a marker | 2,379,000 | The last marker |
+| An old disk and an empty one | 204,000 | The rule for blank disks; the quorum for founding |
+| Two old disks, while all are heard | 265,000 | The wait |
+| Any two bad disks, and only "every seat agrees" | 263,000 | "Every" |
+| Three empty disks | 151,000 | The majority that is not blank |
+| A new log, two elections, an old disk and an empty one | 337,000 | |
+| Three seats: a wrong vouch, while all are heard | 9,000 | The wait of a vouched disk |
+| Three seats: two bad disks in turn, two markers, and a reader | 189,000 | |
+
+Two elections with a record and a reader on five seats did not finish in a minute, and nothing larger was tried.
+
+**It found one hole,** in `proven_end`. That took "every seat agrees" as a quorum too, but its answers come at different moments. With
+three seats, one old disk could answer, catch up, and a second go back and answer, and so confirm a deposed leader. All of that would have to
+fit into 50 ms, but the clause gained nothing there, so now only sure voters count.
+
+**For elections and commits, "every seat agrees" holds.** With five seats it survives any two bad disks, which is more than "any four"
+does, since the third holder is among them. No number of empty disks loses anything. What it gives up against the strict rule is this: an
+old disk and an empty one of three, or an old one and two empty ones of five, can lose a record where the strict rule would stop. The model shows both.
+
+## Stalls that were found by reading
+
+Each has a scene in [`stalls.rs`](../crates/state/quorum/src/tests/stalls.rs), which failed first. None lost a record.
+
+| What happened | Now |
+|---|---|
+| A start with the coordinators listed in another order marked every disk as damaged, and putting the order back did not help | A folder keeps its own seat until its voter is sure in another |
+| After a power cut, the longest log was on a disk without a free byte. It won each election and failed its first write, and the other four gave way to it for ever | A voter whose disk fails while others give way to it stays away for four seconds |
+| A leader reached two followers, of which one was in doubt. The other reached a quorum, and stayed loyal | Such a leader steps down |
+| A reader that was not polled again held the lock for seeking the leader, so its client's appends all failed | The turn to seek runs out after 10 ms |
+| A voter that had lost its marker to an abandoned replacement could not be vouched for | Vouching drops the marker |
+| An idle leader that lost 90 ms at a time was replaced, since it sent a heartbeat only every third of its own ticks. That may be why the control log changed its leader on starved machines | A late tick sends one. One pause of over 120 to 150 ms still costs the lead, as it must for a quick failover |
+
+New seats whose store was late advised `tidewater convert`. They now say that they wait for the store. The wait stays, since only the store
+tells a new cluster from one that has lost its disks.
+
+The three changes to the checker are as strict as what they replaced. But its last look at each disk went through the system's cache, and now sees only what was synced.
+
+## On real processes
+
+A check from outside, which shares no code with Tidewater, recorded every request to five coordinators, three gateways, the workers and both
+feeds, and recomputed every answer. Each seed killed, froze, wiped and put back a seat under load, harmed one in a fifth way, had 18 s of random
+faults, and then rebuilt the logs and restored a backup. **The aim was eight seeds of five minutes, and it was missed:** there were three busy
+cores, which seeds 2 to 4 shared.
+
+| Seed | Verdict |
+|---|---|
+| 1 | Held |
+| 3 | Held |
+| 2 | No wrong answer. But 13 alerts, from the last positions on, were not in the feed's topic when that was read, 2 s after the calls had drained. Probably the feed was only late, which was not shown |
+| 4, with TLS | One mark was dated a second before the earliest time that the check allows. The cause was not found |
+
+No seed lost an acknowledged write. Seeds 2 and 3 first failed on a column that exports of `activity` have gained, and their records were judged again without it.
+
+A cluster from `init`, under TLS and load, with disks of 64 MB, kept all 81,600 acknowledged edges through: one segment damaged on all five disks in
+different places, two leaders' disks filled in turn, a restart of all in doubt with one disk full, all disks full, and the coordinators listed in another order and back.
+A conversion by `up` of 420,000 edges was killed eight times, and lost none. No kill fell between the first seat's rename and the last.
+1,500 new histories passed after the fixes.
 
 ## Speed
 
@@ -174,3 +243,6 @@ Whoever removes the witnesses must find each of them a new guard.
 - An old machine that reboots takes its seat back from its replacement. That loses nothing.
 - The scrubber reads through the system's cache, so it finds damage only in what has left that.
 - Nothing here has run on several machines. Records are compressed [above it](hosting-the-log.md#compression), so `SeatReader` and `admit` see them so.
+- A trim needs no quorum, so one wrong request trims every copy.
+- The summary lists every segment and is written each second, which is about 1 MB for an untrimmed terabyte.
+- A leader whose disk is slow, but finishes each write within five seconds, keeps the lead and limits the rate.
