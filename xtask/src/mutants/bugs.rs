@@ -774,8 +774,8 @@ pub const BUGS: &[Bug] = &[
         name: "A replica goes on placing while the other is too slow to hide it",
         caught_in: "exposed-placement",
         file: "crates/engine/worker/src/leader/scheduler.rs",
-        find: "is_placement_paused: self.replica_lag.is_alone(now) || self.replica_lag.is_late(now)",
-        replace: "is_placement_paused: false",
+        find: "|| self.replica_lag.is_alone(now)\n                || self.replica_lag.is_late(now),",
+        replace: ",",
     },
     Bug {
         name: "Returning workers are taken in one by one",
