@@ -15,6 +15,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [lanes-threads](lanes-threads.md) | Two cores behind one trait, and the pool of threads that runs a worker's lanes |
 | [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
 | [lasting-alerts](lasting-alerts.md) | Stored rules on several programs, and alerts that stay open |
+| [where-the-time-goes](where-the-time-goes.md) | The full size on the core of lanes and the replicated log, phase by phase, against the limits |
 | [fault-model](fault-model.md) | Attempts to refute that four bugs cannot be mended, and what became of each bug of release 0.1.0 |
 | [anchors](anchors.md) | Why coordinators witness both logs in the place of receipts in the store, what that costs, and what pauses now |
 | [witnesses-that-cannot-know](witnesses-that-cannot-know.md) | Pausing in the place of guessing: lost disks, unseen rebuilds, imports with one copy, disputes, pins and standbys |

@@ -156,7 +156,7 @@ cores, which seeds 2 to 4 shared.
 |---|---|
 | 1 | Held |
 | 3 | Held |
-| 2 | No wrong answer. But 13 alerts, from the last positions on, were not in the feed's topic when that was read, 2 s after the calls had drained. Probably the feed was only late, which was not shown |
+| 2 | No wrong answer. But 13 alerts, from the last positions on, were not in the feed's topic when that was read, 2 s after the calls had drained. The topic had no hole before its end, so the feed was probably only late, which was not shown |
 | 4, with TLS | One mark was dated a second before the earliest time that the check allows. The cause was not found |
 
 No seed lost an acknowledged write. Seeds 2 and 3 first failed on a column that exports of `activity` have gained, and their records were judged again without it.
@@ -242,7 +242,7 @@ Whoever removes the witnesses must find each of them a new guard.
 - A virtual machine that is put back with its memory is found out only by a peer that has heard its later self.
 - An old machine that reboots takes its seat back from its replacement. That loses nothing.
 - The scrubber reads through the system's cache, so it finds damage only in what has left that.
-- Nothing here has run on several machines. Records are compressed [above it](hosting-the-log.md#compression), so `SeatReader` and `admit` see them so.
+- On several machines it has had [one calm run](where-the-time-goes.md), in which appends were slow. Records are compressed [above it](hosting-the-log.md#compression), so `SeatReader` and `admit` see them so.
 - A trim needs no quorum, so one wrong request trims every copy.
 - The summary lists every segment and is written each second, which is about 1 MB for an untrimmed terabyte.
 - A leader whose disk is slow, but finishes each write within five seconds, keeps the lead and limits the rate.
