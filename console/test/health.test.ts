@@ -245,13 +245,22 @@ describe("clusters that are harmed", { concurrency: true }, () => {
       const page = await watch(context, cluster);
       await until("a green badge", () => isGreen(page));
       let next = 100;
-      await until("memory to fill", async () => {
+      let wasFull = false;
+      // The first peak of memory can pass between two of the page's polls, so the writes go on until it has seen one.
+      await until("the banner", async () => {
         const strangers = Array.from({ length: 10_000 }, () => `insert,${next++},${next++},1`);
         await cluster.offer(strangers);
-        return JSON.parse(await cluster.request("status")).memory_full;
+        wasFull ||= JSON.parse(await cluster.request("status")).memory_full;
+        if (!wasFull) return false;
+        // Both are read at one instant, since the next poll may clear the banner.
+        const banner = page.getByRole("alert").getByText("memory is full").filter({ visible: true });
+        const greenBadges = await banner.evaluateAll((banners) =>
+          banners.length > 0 ? document.querySelectorAll(".health-badge.good").length : null,
+        );
+        if (greenBadges === null) return false;
+        assert.equal(greenBadges, 0);
+        return true;
       });
-      await shows(page.getByRole("alert"), "memory is full");
-      assert.ok(!(await isGreen(page)));
     });
 
     test("a store that refuses checkpoints has a banner", async (context) => {
