@@ -255,7 +255,9 @@ describe("clusters that are harmed", { concurrency: true }, () => {
         // Both are read at one instant, since the next poll may clear the banner.
         const banner = page.getByRole("alert").getByText("memory is full").filter({ visible: true });
         const greenBadges = await banner.evaluateAll((banners) =>
-          banners.length > 0 ? document.querySelectorAll(".health-badge.good").length : null,
+          banners.some((it) => it.isConnected && it.textContent?.includes("memory is full"))
+            ? document.querySelectorAll(".health-badge.good").length
+            : null,
         );
         if (greenBadges === null) return false;
         assert.equal(greenBadges, 0);
