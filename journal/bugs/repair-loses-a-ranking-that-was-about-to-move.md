@@ -14,6 +14,8 @@ A coordinator repairs only if every bucket has a surviving holder in the last te
 
 The survivors check the stable term's holders themselves, and fall back to a new epoch.
 
+At first they checked before the adoption. When two neighbours were lost at once, the status then named the lost results and not the missing piece, and both tests of `faults/repairs.rs` failed. The check now follows the adoption, before any results change hands.
+
 ## Test
 
 That seed, and the test in `worker/src/superstep/repair.rs`.

@@ -107,9 +107,6 @@ impl Driver<'_> {
         self.enter_term(epoch);
 
         let Staged { results: stable, log_checksum } = self.return_to_stable().await?;
-        if !has_all_results(epoch, &stable.table.layout().epoch) {
-            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
-        }
         self.publisher.go_back_to(&stable);
         self.tell_parts_of_term();
         timer.end("undo");
@@ -124,6 +121,10 @@ impl Driver<'_> {
         let adopted = self.adopt_lost_vertices(&stable).await?;
         timer.end("adopt");
 
+        // After the adoption, so that a fallback names a missing piece if there is one too.
+        if !has_all_results(epoch, &stable.table.layout().epoch) {
+            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
+        }
         let mut outbox = Outbox::default();
         self.publisher.hand_over(self.peers, &mut outbox);
         self.publisher.take_over(&self.peers.exchange_in_bulk(outbox).await?)?;
