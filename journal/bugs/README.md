@@ -77,6 +77,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
 - [Nine false statements of the console](console-says-what-is-false.md)
 - [Seventeen ways in which the console misled](console-says-what-is-not-so.md)
+- [A console test missed a peak of memory](console-test-misses-a-peak-of-memory.md)
 - [A control log whose first file was cut short stopped every node](control-file-cut-short-stops-the-cluster.md)
 - [A coordinator without its store said that it was ready](coordinator-is-ready-without-the-store.md)
 - [An active coordinator without the store stopped all collection](coordinator-without-the-store-stops-collection.md)

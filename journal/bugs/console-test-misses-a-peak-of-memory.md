@@ -8,4 +8,4 @@ The test stopped writing as soon as the status first said `memory_full`. That is
 
 ## Fix
 
-The test goes on writing until the page shows the banner. It still needs the status to have said `memory_full`, and no green badge beside the banner.
+The test goes on writing until the page shows the banner. It still needs the status to have said `memory_full`, and no green badge beside the banner. A second reader (a model) found it as strict, but that it no longer asks for a banner at the first peak.
