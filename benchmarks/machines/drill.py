@@ -28,12 +28,12 @@ def options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the graph and the faults")
     parser.add_argument("--subscribers", type=int, default=500_000, help="the size of the graph")
     parser.add_argument("--rate", type=int, default=10_000, help="updates a second, outside the surge")
-    parser.add_argument("--reads", type=int, default=10_000, help="single reads a second")
+    parser.add_argument("--reads", type=int, default=10_000, help="screenings a second")
     parser.add_argument("--seconds", type=int, default=360, help="the length of the run before its overtime")
     parser.add_argument("--faults", type=int, default=8, help="how many machines are lost in that time")
     parser.add_argument("--down", type=int, default=10, help="for how many seconds each is lost")
     parser.add_argument("--overtime", type=int, default=45, help="the seconds in which both replicas are struck")
-    parser.add_argument("--workers-each", type=int, default=2, help="processes on a machine of workers")
+    parser.add_argument("--workers-each", type=int, default=1, help="processes on a machine of workers")
     parser.add_argument("--layout", type=Path, default=HERE / "small.layout", help="the machines")
     parser.add_argument("--schedule", type=Path, help="faults as schedule.py prints them, instead of drawn ones")
     parser.add_argument("--results", type=Path, default=TARGET / "benchmarks", help="where the run's folder is made")
@@ -85,7 +85,8 @@ def run(given: argparse.Namespace, layout: list[Machine], faults: list[Fault], f
     start_s = int(time.time()) + LEAD_S
     stream = (
         f"--rate={given.rate} --reads={given.reads} --surge=5@{given.seconds // 3}+{given.seconds // 6} "
-        f"--start-at={start_s} --overtime-from={given.seconds} --duration={given.seconds + given.overtime}"
+        f"--start-at={start_s} --overtime-from={given.seconds} --duration={given.seconds + given.overtime} "
+        "--screenings=1 --floorless-reads=0.5"
     )
     sending = [sender.step("send", *workload, *stream.split(), "--verify=sampled") for sender in senders]
     with ThreadPoolExecutor(len(faults) + 1) as pool:
@@ -101,9 +102,6 @@ def main() -> int:
     given = options()
     tidewater = program("TIDEWATER", str(TARGET / "release/tidewater"))
     program("WEED", "weed")
-    # Fetching the jars needs the network, which the namespaces lack.
-    if "KAFKA_JARS" not in os.environ:
-        os.environ["KAFKA_JARS"] = subprocess.check_output([tidewater, "kafka", "jars"], text=True).strip()
     namespaces.isolate()
     os.environ.update(LAYOUT=str(given.layout.resolve()), WORKERS_EACH=str(given.workers_each), STORE_COPIES="2")
     os.environ.update(TIDEWATER_WINDOW="7d", TIDEWATER_TRIM_AFTER="2m")
@@ -116,8 +114,6 @@ def main() -> int:
     try:
         log = run(given, layout, faults, folder)
     finally:
-        for kept in folder.glob("disks/*/kafka-*/kafka.log"):
-            shutil.copy(kept, folder / "logs" / kept.parents[1].name / f"{kept.parent.name}.java.log")
         shutil.rmtree(folder / "disks", ignore_errors=True)
     with (folder / "faults.csv").open("w") as file:
         schedule.write_faults(log, file)

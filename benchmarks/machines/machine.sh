@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's share of a benchmark cluster: Tidewater, SeaweedFS and any Kafka, without TLS.
+# Runs one machine's share of a benchmark cluster: Tidewater and SeaweedFS, without TLS.
 # Run the same step on every machine, by whatever means you reach them. README.md has the order.
 #
 #   machine.sh start      start whatever belongs here; run it again after a crash, or on a replacement of the same name
@@ -9,7 +9,6 @@
 #   machine.sh send ...   on a machine with the role `load`: send its share of a run, given `tidewater bench`'s options
 #   machine.sh urls       print the gateways, for --url
 #   machine.sh add R      on a machine that is not listed: start more workers for replica R, or spares if R is `spare`
-#   machine.sh store      on a machine that is not listed: keep a share of the store
 set -euo pipefail
 
 here=$(dirname "$0")
@@ -18,42 +17,12 @@ bulk=${BULK_DIR:-$dir}   # for the workers' caches and the store's volumes, whic
 logs=${LOGS:-$dir/logs}
 tidewater=${TIDEWATER:-tidewater}
 weed=${WEED:-weed}
-each=${WORKERS_EACH:-8}  # processes on a machine of workers
+each=${WORKERS_EACH:-1}  # processes on a machine of workers
 copies=${STORE_COPIES:-3}
-name=${CLUSTER:-bench}   # a new name starts a new Tidewater cluster on the same Kafka and store
+name=${CLUSTER:-bench}   # a new name starts a new Tidewater cluster on the same store
 host=${HOST:-$(hostname)}
 
-# A layout without zones, in which the first few of HOSTS have all the services.
-plain_layout() {
-    local services=${SERVICES:-4} store_on=${STORE_ON:-workers} listed apart index roles
-    local beside_broker=(+controller+coordinator +controller+gateway +controller+gateway +coordinator)
-    read -ra listed <<<"$HOSTS"
-    read -ra apart <<<"${STORE_HOSTS:-}"
-    ((${#apart[@]})) || beside_broker[services - 1]+=+filer
-    for index in "${!listed[@]}"; do
-        if ((index < services)); then
-            roles=broker${beside_broker[index]:-}
-            ((${SPARES_EACH:-0} == 0)) || roles+=+spare
-            [ "$store_on" != services ] || roles+=+store
-        else
-            ((index < ${#listed[@]} - ${SPARE_MACHINES:-0})) && roles=worker || roles=spare
-            [ "$store_on" != workers ] || roles+=+store
-        fi
-        echo "${listed[index]} - $roles $((index < services ? 0 : (index - services) % ${REPLICAS:-1}))"
-    done
-    for index in "${!apart[@]}"; do
-        echo "${apart[index]} - store$( ((index)) || echo +filer)"
-    done
-}
-
-if [ -n "${LAYOUT:-}" ]; then
-    layout=$(grep -v '^#' "$LAYOUT")
-else
-    read -ra listed <<<"${HOSTS:?give a LAYOUT, or name every machine in HOSTS}"
-    [[ ${1:-} == @(add|store) || (${1:-} == load && -n ${LOADERS:-}) || -z ${ME:-} ]] || host=${listed[ME]:-$host}
-    layout=$(plain_layout)
-    export TIDEWATER_PROGRAMS=${TIDEWATER_PROGRAMS:-fraud} # the results for this layout are of this program
-fi
+layout=$(grep -v '^#' "${LAYOUT:?name the file that lists the machines}")
 
 # having ROLE: the machines that have it, one on each line.
 having() { awk -v role="+$1+" 'index("+" $3 "+", role) { print $1 }' <<<"$layout"; }
@@ -69,13 +38,13 @@ zone=${zone#-}
 address=$(getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }')
 masters=$(addresses filer '&:9333.9334')
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
-export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG TIDEWATER_COORDINATORS
-TIDEWATER_LOG=kafka://$(addresses broker '&:9092')/$name${LOG_PROPERTIES:+?properties=$LOG_PROPERTIES}
-[ -n "$(having broker)" ] || TIDEWATER_LOG=replicated
+export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG=replicated TIDEWATER_COORDINATORS
 TIDEWATER_COORDINATORS=$(addresses coordinator '&:7402')
+# A machine of one core has none to spare for an S3 gateway, and hundreds of gateways would swamp the filers.
+has_store_gateway() { [[ $roles =~ filer|store ]] || (($(nproc) > 1)); }
 # Its own S3 gateway, and some others. While a volume server is dead, a read that hangs at one may succeed at another.
-endpoints=$({ echo "$host" && having filer && { [ -n "$zone" ] || having store; }; } |
-    awk '!seen[$0]++ && ++count <= 12 { print "http://" $0 ":8333" }' | paste -sd,)
+endpoints=$({ ! has_store_gateway || echo "$host" && having store | shuf; } |
+    awk '!seen[$0]++ && ++count <= 4 { print "http://" $0 ":8333" }' | paste -sd,)
 export TIDEWATER_STORE="s3://tidewater/$name?endpoints=$endpoints"
 mkdir -p "$dir" "$bulk" "$logs"
 # A gateway goes by it too, and reads it only from a file.
@@ -90,16 +59,6 @@ keep() {
     shift
     flock -n "$dir/$label.lock" bash -c 'until "$@"; do [ $? = 78 ] && break; sleep 1; done' - "$@" \
         </dev/null >>"$logs/$label.log" 2>&1 &
-}
-
-# kafka ID PORT REPLACED_ID. A disk is formatted once. A controller's node also watches the brokers, and fences them.
-kafka() {
-    local options=(--id "$1" --port "$2" --host "$host" --dir "$dir/kafka-$1")
-    options+=(--controllers "$(having controller | awk '{ print NR "@" $0 ":9093" }' | paste -sd,)")
-    [ -z "${KAFKA_JARS:-}" ] || options+=(--jars "$KAFKA_JARS")
-    [ -z "${REPLACES:-}" ] || options+=(--replaces "$3")
-    keep "kafka-$1" bash -c '[ -e "$0" ] || set -- "$@" --new; exec "$@"' "$dir/kafka-$1" \
-        "$tidewater" kafka node "${options[@]}"
 }
 
 # A master, which places the volumes, and a filer, which knows the objects' names. Filers copy each other's changes.
@@ -126,6 +85,7 @@ volumes() {
 
 # It asks its own zone's filer first.
 store_gateway() {
+    has_store_gateway || return 0
     local filers
     filers=$(awk -v zone="$zone" '$3 ~ /filer/ { print $2 != zone, $1 ":8888.8889" }' <<<"$layout" | sort | cut -c3-)
     keep s3 "$weed" s3 -ip.bind="$address" -filer="${filers//$'\n'/,}" -dataCenter="$zone" -port.grpc=8334 \
@@ -147,18 +107,16 @@ coordinator() {
 
 case ${1:-} in
 start)
-    [ -n "$roles" ] || { echo "$host is not in the layout; give HOST, or with HOSTS give ME" >&2 && exit 2; }
+    [ -n "$roles" ] || { echo "$host is not in the layout; give HOST" >&2 && exit 2; }
     if has filer; then filer; fi
     if has store; then volumes; fi
-    if [[ $roles =~ filer|coordinator|gateway|worker|spare || -z $zone ]]; then store_gateway; fi
-    if id=$(number controller); then kafka "$id" 9093 "$id"; fi
-    if id=$(number broker); then kafka "${BROKER_ID:-$((id + 10))}" 9092 $((id + 10)); fi
+    store_gateway
     if has coordinator; then coordinator; fi
     if has gateway; then
         keep "gateway-$name" "$tidewater" gateway --listen "$address:7400" --audit "${AUDIT:-$logs/gateway.audit}"
     fi
     if has worker; then workers --processes "$each" --replica "${replica:-0}"; fi
-    if has spare; then workers --processes "$(has broker && echo "${SPARES_EACH:-$each}" || echo "$each")" --spare; fi
+    if has spare; then workers --processes "$each" --spare; fi
     ;;
 add)
     store_gateway
@@ -167,11 +125,6 @@ add)
     else
         workers --processes "$each" --replica "$2"
     fi
-    ;;
-store)
-    if has filer; then filer; fi
-    volumes
-    store_gateway
     ;;
 watch)
     keep watch python3 "$here/watch.py" "$logs/watch.csv" "http://$address:7400/metrics" "$host" "${roles:-other}" "$dir" "$bulk"
@@ -207,7 +160,7 @@ urls)
     addresses gateway 'http://&:7400'
     ;;
 *)
-    sed -n '2,12p' "$0" >&2
+    sed -n '2,11p' "$0" >&2
     exit 2
     ;;
 esac
