@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig};
-use tidewater_frontend::{Frontend, Outcomes, Reader, Screener};
+use tidewater_frontend::{DefaultProgram, Frontend, Outcomes, Reader, Screener};
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
 use tidewater_programs::{Parameters, TriangleLimit};
@@ -291,7 +291,8 @@ impl Cluster {
                     let has_spans = cluster.setup.lock().has_spans;
                     let outcomes = has_spans.then(|| Arc::new(Outcomes::follow(&frontend.reader)));
                     let screening_bytes = cluster.setup.lock().screening_bytes;
-                    let screener = screening_bytes.map(|bytes| Screener::start(&frontend.reader, bytes));
+                    let screener = screening_bytes
+                        .map(|bytes| Screener::start(&frontend.reader, DefaultProgram::new(Arc::new(|_| None)), bytes));
                     let node = &mut cluster.nodes.lock()[number];
                     (node.frontend, node.outcomes, node.screener) = (Some(frontend), outcomes, screener);
                 }

@@ -22,7 +22,7 @@ mod write;
 pub use self::clock::{Present, WrongClock};
 pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor, ZoneHarm, ZoneLoss};
-pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
+pub use self::read::{Answer, DefaultProgram, DescribeProgram, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
 pub use self::screen::{Screener, ScreeningFigures};
 pub use self::subscribe::Subscription;
 pub use self::window_end::Dates;

@@ -37,13 +37,12 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tidewater_host::{Host, Store};
-use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use crate::cluster::exported_log::ExportedLog;
-pub use crate::programs::ResolvePrograms;
+pub use crate::programs::{KnownPrograms, ResolvePrograms};
 use crate::security::Security;
 use crate::security::browsers::Hosts;
 pub use crate::security::config::GatewayConfig;
@@ -55,8 +54,7 @@ use crate::state::GatewayState;
 /// One way into a cluster.
 ///
 /// ```no_run
-/// use tidewater_gateway::{Gateway, GatewayConfig};
-/// use tidewater_inquiry::Scorers;
+/// use tidewater_gateway::{Gateway, GatewayConfig, KnownPrograms};
 ///
 /// # async fn example(host: tidewater_host::Host) -> Result<(), Box<dyn std::error::Error>> {
 /// let config = GatewayConfig {
@@ -70,8 +68,7 @@ use crate::state::GatewayState;
 ///     imports_in_store_only: false,
 ///     imports_have_communities: false,
 /// };
-/// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
-/// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;
+/// let gateway = Gateway::new(host, None, &config, KnownPrograms::default())?;
 /// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
 /// Err(gateway.serve(listener, Box::pin(async {})).await.into())
 /// # }
@@ -88,12 +85,11 @@ impl Gateway {
         host: Host,
         past: Option<Arc<dyn Store>>,
         config: &GatewayConfig,
-        resolve_programs: Arc<ResolvePrograms>,
-        scorers: Scorers,
+        programs: KnownPrograms,
     ) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         Ok(Self {
-            state: GatewayState::new(host, past, Security::open(config)?, resolve_programs, scorers, config),
+            state: GatewayState::new(host, past, Security::open(config)?, programs, config),
             tls,
             insecure: config.insecure,
         })

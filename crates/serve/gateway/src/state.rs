@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
+use tidewater_frontend::DefaultProgram;
 use tidewater_frontend::Reader;
 use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
@@ -15,7 +16,7 @@ use tokio::time::sleep;
 use crate::GatewayConfig;
 use crate::cluster::Cluster;
 use crate::limits::SCREENING_BYTES;
-use crate::programs::ResolvePrograms;
+use crate::programs::{KnownPrograms, ResolvePrograms};
 use crate::reads::past::Past;
 use crate::reads::pins::Pins;
 use crate::security::Security;
@@ -61,11 +62,11 @@ impl GatewayState {
         host: Host,
         past: Option<Arc<dyn Store>>,
         security: Security,
-        resolve_programs: Arc<ResolvePrograms>,
-        scorers: Scorers,
+        KnownPrograms { resolve: resolve_programs, describe, scorers }: KnownPrograms,
         config: &GatewayConfig,
     ) -> Self {
-        let cluster = Arc::new(Cluster::new(host, config.screening_bytes.unwrap_or(SCREENING_BYTES)));
+        let screening_bytes = config.screening_bytes.unwrap_or(SCREENING_BYTES);
+        let cluster = Arc::new(Cluster::new(host, DefaultProgram::new(describe), screening_bytes));
         let metrics = Arc::new(Metrics::new());
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {

@@ -8,7 +8,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_command::fatal::fatal;
 use tidewater_compute::Catalog;
-use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
+use tidewater_gateway::{Gateway, GatewayConfig, KnownPrograms, TlsFiles};
 use tidewater_host::LogError;
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
@@ -47,9 +47,8 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
         () = &mut stop => return Ok(()),
     }
     let host = node::host(&settings, None)?;
-    let resolve_programs = move |programs: &[_], model| catalog.resolve(programs, model).map_err(|why| why.to_string());
     let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
-    let gateway = Gateway::new(host.clone(), past, &config, Arc::new(resolve_programs), scorers).map_err(fatal)?;
+    let gateway = Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers)).map_err(fatal)?;
     crate::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
@@ -67,6 +66,15 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
         },
         Err(error) = checking => Err(error),
         () = stop => Ok(()),
+    }
+}
+
+fn known_programs(catalog: Catalog, scorers: Scorers) -> KnownPrograms {
+    let resolver = catalog.clone();
+    KnownPrograms {
+        resolve: Arc::new(move |programs, model| resolver.resolve(programs, model).map_err(|why| why.to_string())),
+        describe: Arc::new(move |spec| catalog.schemas(std::slice::from_ref(spec)).ok()?.pop()),
+        scorers,
     }
 }
 

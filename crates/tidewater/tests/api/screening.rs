@@ -189,6 +189,38 @@ async fn a_number_is_taken_as_it_is_dialled_and_another_program_only_by_name() {
 }
 
 #[tokio::test]
+async fn scores_and_rings_need_no_name_while_an_earlier_program_without_them_is_off() {
+    let cluster = start(&["--workers", "1", "--programs", "wcc,fraud,suspicion"]).await;
+    let calls =
+        itertools::iproduct!(1..=5, 1..=5).filter(|(src, dst)| src < dst).map(|(src, dst)| insert(src, dst, 9, 70));
+    apply(&cluster, "calls", &Vec::from_iter(calls.chain([Change::Flag(1)]))).await;
+    let switch_off = async |program: &str| {
+        cluster.client().switch_program(program, false).await.unwrap();
+        let path = format!("/v1/subscribers/1?program={program}");
+        eventually("it is off", async || get(&cluster, &path).await.status == 409).await;
+        apply(&cluster, program, &[Change::Unflag(UNKNOWN)]).await;
+    };
+    switch_off("wcc").await;
+    // A gateway that has never seen the program's columns must know too.
+    let gateway = cluster.node("gateway-0");
+    gateway.kill();
+    cluster.successor(&gateway);
+    for client in cluster.client().with_patience(PATIENCE).for_each_gateway() {
+        client.status(Wanted::LATEST).await.unwrap();
+    }
+    await_tables(&cluster).await;
+    assert_screened(&cluster, &BTreeMap::from([(1, 1000), (UNKNOWN, 0)]), "").await;
+    let (unnamed, named) = (get(&cluster, "/v1/rings").await, get(&cluster, "/v1/rings?program=fraud").await);
+    assert_eq!((unnamed.status, &unnamed.json()["rings"]), (named.status, &named.json()["rings"]));
+    assert_eq!(get(&cluster, "/v1/export/rings").await.text().lines().count(), 2);
+
+    switch_off("fraud").await;
+    for path in ["/v1/screen/1", "/v1/rings", "/v1/export/rings"] {
+        get(&cluster, path).await.assert_refused(409, "fraud");
+    }
+}
+
+#[tokio::test]
 async fn it_takes_a_reader_and_is_counted_in_the_audit_file() {
     let site = Site::start(&["--workers", "1"]).await;
     assert_eq!(get(&site.cluster, "/v1/screen/7").await.status, 401);

@@ -8,6 +8,7 @@
 
 mod common_floor;
 mod comparison;
+mod default_program;
 mod lookups;
 mod pin;
 mod replica;
@@ -38,6 +39,7 @@ use tidewater_protocol::rpc::Request;
 use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict};
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
+pub use self::default_program::{DefaultProgram, DescribeProgram};
 use self::lookups::Lookups;
 pub use self::pin::{Pages, Pin};
 pub(crate) use self::selector::LAG_MAX;

@@ -21,12 +21,13 @@ use tidewater_protocol::results::{Layout, Score, ScoreColumn};
 use self::follower::Follower;
 use self::table::{SCORE_BYTES, ScoreTable};
 use crate::limits::screen::TABLE_PATIENCE;
-use crate::read::{Answer, ReadError, Reader, Wanted, ensure_on};
+use crate::read::{Answer, DefaultProgram, ReadError, Reader, Wanted, ensure_on};
 
 /// One gateway's way of screening. Clones share its tables.
 #[derive(Clone)]
 pub struct Screener {
     reader: Reader,
+    default_program: DefaultProgram,
     tables: Arc<Tables>,
     _task: Arc<Task>,
 }
@@ -50,12 +51,12 @@ struct Tables {
 
 impl Screener {
     /// Starts to follow the scores. If they would take more than `bytes_max`, only some numbers' are kept.
-    pub fn start(reader: &Reader, bytes_max: u64) -> Self {
+    pub fn start(reader: &Reader, default_program: DefaultProgram, bytes_max: u64) -> Self {
         let tables = Arc::<Tables>::default();
         let followers = (0..REPLICAS_MAX).filter(|_| bytes_max > 0);
         let followers = followers.map(|replica| Follower::new(reader, &tables, replica, bytes_max / SCORE_BYTES).run());
         let task = Task::spawn(&*reader.0.host.runtime, join_all(followers).map(drop));
-        Self { reader: reader.clone(), tables, _task: Arc::new(task) }
+        Self { reader: reader.clone(), default_program, tables, _task: Arc::new(task) }
     }
 
     /// A number's score by the named program, or else by the first that gives scores. It waits only briefly, and only for
@@ -127,14 +128,10 @@ impl Screener {
         Some(score.and_then(|score| score.unpack()).filter(|_| is_kept).map(|value| Answer { stamp, layout, value }))
     }
 
-    /// One that is switched off may be the first that gives scores, and another's must not be passed off as its own.
     fn choose(&self, layout: &Layout, name: Option<&str>) -> Result<ScoreColumn, ReadError> {
-        let may_score = |&program: &usize| {
-            layout.epoch.settings.programs[program].is_off || ScoreColumn::of(layout, program).is_some()
-        };
         let program = match name {
             Some(name) => layout.program(name).ok_or_else(|| ReadError::UnknownProgram(name.into()))?,
-            None => (0..layout.schemas.len()).find(may_score).ok_or(ReadError::NoScore)?,
+            None => self.default_program.first(layout, ScoreColumn::is_in).ok_or(ReadError::NoScore)?,
         };
         ensure_on(self.reader.control(), layout, program)?;
         ScoreColumn::of(layout, program).ok_or(ReadError::NoScore)

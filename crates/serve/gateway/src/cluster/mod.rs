@@ -17,13 +17,13 @@ use std::time::{Duration, Instant};
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
 use tidewater_frontend::{
-    Answer, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer,
+    Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer,
 };
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::results::Summary;
+use tidewater_protocol::results::{Layout, Summary};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -43,6 +43,7 @@ pub struct Cluster {
     monitor: SetOnce<Monitor>,
     outcomes: SetOnce<Outcomes>,
     screener: SetOnce<Screener>,
+    default_program: DefaultProgram,
     screening_bytes: u64,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
@@ -50,7 +51,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(host: Host, screening_bytes: u64) -> Self {
+    pub fn new(host: Host, default_program: DefaultProgram, screening_bytes: u64) -> Self {
         Self {
             ticks: Ticks::begin(host.runtime.uptime()),
             host,
@@ -58,6 +59,7 @@ impl Cluster {
             monitor: SetOnce::new(),
             outcomes: SetOnce::new(),
             screener: SetOnce::new(),
+            default_program,
             screening_bytes,
             are_clocks_in_doubt: AtomicBool::new(false),
         }
@@ -66,9 +68,10 @@ impl Cluster {
     pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Frontend, ControlError> {
         let frontend = Frontend::connect(self.host.clone()).await?;
         admission.await;
+        let screener = Screener::start(&frontend.reader, self.default_program.clone(), self.screening_bytes);
         let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok()
             && self.outcomes.set(Outcomes::follow(&frontend.reader)).is_ok()
-            && self.screener.set(Screener::start(&frontend.reader, self.screening_bytes)).is_ok();
+            && self.screener.set(screener).is_ok();
         assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(frontend)
     }
@@ -116,6 +119,12 @@ impl Cluster {
     pub async fn screener(&self, wait: Duration) -> Result<&Screener, Refusal> {
         self.frontend(wait).await?;
         Ok(self.screener.get().expect("it is set before the frontend"))
+    }
+
+    /// The name of the first program that finds rings, or else of the first.
+    pub fn ring_program(&self, layout: &Layout) -> String {
+        let first = self.default_program.first(layout, |schema| !schema.group_columns.is_empty());
+        layout.schemas[first.unwrap_or(0)].name.clone()
     }
 
     pub fn screening_figures(&self) -> ScreeningFigures {

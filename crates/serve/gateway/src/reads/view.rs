@@ -38,16 +38,16 @@ impl View {
         })
     }
 
-    /// Of the rows of its ranking. Without a name it is the first that has one.
+    /// Of the rows of its ranking.
     pub fn of_groups(
         control: &Control,
         layout: &Layout,
         stamp: Stamp,
         scorers: &Scorers,
-        name: Option<&str>,
+        name: &str,
         raw: bool,
     ) -> Result<Self, Refusal> {
-        let program = name.map_or(Ok(first_with_groups(layout)), |name| find(layout, name))?;
+        let program = find(layout, name)?;
         ensure_on(control, layout, program)?;
         let schema = &layout.schemas[program];
         if schema.group_columns.is_empty() {
@@ -64,13 +64,6 @@ impl View {
     pub fn object<'a>(&'a self, row: &'a Row) -> impl Serialize + 'a {
         Object { columns: &self.columns, row }
     }
-}
-
-/// The first program that finds rings, or else the first. One that is switched off may be such a program, and
-/// another's rings must not be passed off as its own.
-pub fn first_with_groups(layout: &Layout) -> usize {
-    let mut programs = layout.schemas.iter().zip(&layout.epoch.settings.programs);
-    programs.position(|(schema, spec)| spec.is_off || !schema.group_columns.is_empty()).unwrap_or(0)
 }
 
 fn find(layout: &Layout, name: &str) -> Result<usize, ReadError> {

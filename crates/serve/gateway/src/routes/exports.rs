@@ -21,6 +21,7 @@ use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use crate::budget::Account;
+use crate::cluster::Cluster;
 use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
@@ -47,6 +48,7 @@ const NOTES_AT_ONCE: usize = 1_024;
     responses((status = OK, description = "The table", content((String = "text/csv"), ("application/vnd.apache.parquet")))),
 )]
 pub async fn export(
+    State(cluster): State<Arc<Cluster>>,
     State(pins): State<Arc<Pins>>,
     State(security): State<Arc<Security>>,
     State(scorers): State<Arc<Scorers>>,
@@ -64,7 +66,7 @@ pub async fn export(
     let pin = download.pin().clone();
     let contents = async {
         let is_complete = is_complete(&pin, table, options.program.as_deref(), &account).await?;
-        let (columns, pages) = cells(&pin, &scorers, table, &options, is_complete)?;
+        let (columns, pages) = cells(&cluster, &pin, &scorers, table, &options, is_complete)?;
         Ok(Table { columns, pages: pages.err_into().boxed(), is_complete })
     };
     let response = download.begin(options.format, contents).await?;
@@ -99,6 +101,7 @@ async fn is_complete(pin: &Pin, table: Export, program: Option<&str>, account: &
 
 /// A table's columns, and pages of its cells, row after row.
 fn cells(
+    cluster: &Cluster,
     pin: &Pin,
     scorers: &Scorers,
     table: Export,
@@ -148,8 +151,9 @@ fn cells(
             activities(pin, options.format, is_marked)
         }
         Export::Rings => {
+            let name = program.map_or_else(|| cluster.ring_program(pin.layout()), str::to_owned);
             let View { program, columns } =
-                View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;
+                View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, &name, raw)?;
             let (width, pin) = (columns.len(), pin.clone());
             let ranking = stream::once(async move { pin.ranking(program).await }).boxed();
             (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))

@@ -20,7 +20,7 @@ use crate::limits::{INLINE_RINGS_MAX, Resource};
 use crate::reads::floors::Floored;
 use crate::reads::numbers::Id;
 use crate::reads::pins::Pins;
-use crate::reads::view::{View, first_with_groups};
+use crate::reads::view::View;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 
@@ -125,14 +125,11 @@ async fn list_rings(
 ) -> Result<Response, Refusal> {
     let name = &match choice.program {
         Some(name) => name,
-        None => {
-            let layout = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?.layout;
-            layout.schemas[first_with_groups(&layout)].name.clone()
-        }
+        None => cluster.ring_program(&cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?.layout),
     };
     let Answer { stamp, layout, value } =
         cluster.read(wanted, |reader, wanted| reader.ranking(name, limit, wanted)).await?;
     let control = cluster.reader(wanted.wait()).await?.control();
-    let view = View::of_groups(control, &layout, stamp, scorers, Some(name), choice.raw)?;
+    let view = View::of_groups(control, &layout, stamp, scorers, name, choice.raw)?;
     Ok(stamped(stamp, Listed { rings: value.iter().map(|row| view.object(row)).collect() }))
 }

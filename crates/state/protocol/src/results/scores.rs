@@ -68,8 +68,17 @@ impl ScoreColumn {
     /// That of one program: its whole number named `score`, if it has one.
     pub fn of(layout: &Layout, program: usize) -> Option<Self> {
         let schema = layout.schemas.get(program)?;
-        let score = schema.column("score").filter(|&column| schema.columns[column].meaning == Meaning::Number)?;
+        let score = Self::position_in(schema)?;
         Some(Self { program, score, unscored: schema.columns.iter().position(|it| it.meaning == Meaning::Unscored) })
+    }
+
+    /// Whether a program with this schema has one.
+    pub fn is_in(schema: &Schema) -> bool {
+        Self::position_in(schema).is_some()
+    }
+
+    fn position_in(schema: &Schema) -> Option<usize> {
+        schema.column("score").filter(|&column| schema.columns[column].meaning == Meaning::Number)
     }
 
     /// The one that gateways keep, which is the first.
