@@ -3,7 +3,7 @@
 . "$(dirname "$0")/common.sh"
 
 for workers in ${WORKERS:-6}; do
-    start --workers "$workers" --log kafka
+    start --workers "$workers" --coordinators 5
     run "fewest-$workers" 200000 40 --subscribers "${SUBSCRIBERS:-10000000}" --reads 20000 --writers 8 --bulk --settle 900 \
         --verify sampled
 done

@@ -71,7 +71,7 @@ def time_import(arguments: argparse.Namespace, file: Path, options: list[str], v
     """The seconds until the rows are durable, and until reads show them."""
     binary, url = arguments.binary, f"http://127.0.0.1:{arguments.port}"
     with tempfile.TemporaryDirectory(dir=arguments.folder) as data:
-        cluster = [f"--dir={data}", f"--port={arguments.port}", f"--workers={arguments.workers}", f"--log={arguments.log}"]
+        cluster = [f"--dir={data}", f"--port={arguments.port}", f"--workers={arguments.workers}", f"--coordinators={arguments.coordinators}"]
         up = subprocess.Popen([binary, "up", "--window=7d", "--take-old-calls", *cluster], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         try:
             status(url, 0)
@@ -97,7 +97,7 @@ def main() -> None:
     parser.add_argument("--forms", nargs="+", choices=FORMS, default=list(FORMS))
     parser.add_argument("--commands", nargs="*", choices=["check", "run", "import", "bulk", "verify"], default=["run", "import"])
     parser.add_argument("--workers", type=int, default=20)
-    parser.add_argument("--log", default="local")
+    parser.add_argument("--coordinators", default="3")
     parser.add_argument("--port", type=int, default=17400)
     arguments = parser.parse_args()
     make_files(arguments.binary, arguments.folder, arguments.subscribers, arguments.seed, arguments.forms)

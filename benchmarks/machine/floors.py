@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""floors.py BINARY local|kafka: how long point reads take with a floor and without, idle and under a stream, and how long a write takes to show."""
+"""floors.py BINARY 3|5: how long point reads take with a floor and without, idle and under a stream, and how long a write takes to show."""
 
 import http.client
 import itertools
@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 
 PORT, SECONDS = 17400, 4
-binary, log = sys.argv[1:3]
+binary, coordinators = sys.argv[1:3]
 seqs, done = itertools.count(), threading.Event()
 
 
@@ -63,7 +63,7 @@ def await_start():
 
 
 with tempfile.TemporaryDirectory() as folder:
-    options = ["--dir", folder, "--port", str(PORT), "--workers", "3", "--log", log, "--programs", "fraud"]
+    options = ["--dir", folder, "--port", str(PORT), "--workers", "3", "--coordinators", coordinators, "--programs", "fraud"]
     up = subprocess.Popen([binary, "up", *options], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     writer = threading.Thread(target=stream, daemon=True)
     try:

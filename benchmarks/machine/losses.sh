@@ -32,7 +32,7 @@ lose_workers() {
     done
 }
 
-start --workers "$workers" --log "${LOG:-kafka}" --window 7d
+start --workers "$workers" --coordinators "${COORDINATORS:-5}" --window 7d
 lose_workers &
 losing=$!
 for ((part = 1; ; part++)); do

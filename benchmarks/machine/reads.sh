@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# reads.sh BINARY READS[:FLOORLESS]...: single reads under a stream, on Kafka, with four cores for each of two gateways alone.
+# reads.sh BINARY READS[:FLOORLESS]...: single reads under a stream, on five seats, with four cores for each of two gateways alone.
 # Each argument after the first is one run. In 200000:0.5, half of the reads bring no floor, and a tenth are of unknown
 # numbers. They are screenings, unless SCREENINGS=0. A bare rate has none of that, and suits release 0.1.0 too.
 set -euo pipefail
@@ -8,7 +8,7 @@ shift
 port=${PORT:-7400} rate=${RATE:-200000} seconds=${SECONDS_EACH:-10}
 folder=$(mktemp -d)
 taskset -cp "8-$(($(nproc) - 1))" $$ >/dev/null
-TOKIO_WORKER_THREADS=4 "$binary" up --dir "$folder" --port "$port" --log kafka --workers "${WORKERS:-20}" --window 7d --programs suspicion >/dev/null 2>&1 &
+TOKIO_WORKER_THREADS=4 "$binary" up --dir "$folder" --port "$port" --coordinators 5 --workers "${WORKERS:-20}" --window 7d --programs suspicion >/dev/null 2>&1 &
 up=$!
 trap 'kill $up; wait $up || true; rm -rf "$folder"' EXIT
 until curl -sf -o /dev/null "http://127.0.0.1:$((port + 1))/v1/status" && [ -e "$folder/cluster.json" ]; do

@@ -6,7 +6,7 @@ export TIDEWATER_PROGRAMS=${TIDEWATER_PROGRAMS:-suspicion}
 
 load=(--subscribers "${SUBSCRIBERS:-5000000}" --writers 8 --reads 20000)
 rate=${RATE:-200000}
-start --workers $((${WORKERS:-20} - 2)) --log kafka --window 7d
+start --workers $((${WORKERS:-20} - 2)) --coordinators 5 --window 7d
 pair=()
 for name in pair-0 pair-1; do
     "$TIDEWATER" worker --config "$cluster/tidewater.toml" --dir "$cluster/$name" --name $name \

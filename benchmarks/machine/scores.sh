@@ -5,7 +5,7 @@
 
 load=(--subscribers "${SUBSCRIBERS:-10000000}" --reads 20000 --writers 8 --bulk --settle 90 --verify sampled "$@")
 for name in fraud-1 suspicion-1 suspicion-2 fraud-2; do
-    options=(--workers "${WORKERS:-24}" --log "${LOG:-kafka}" --programs "${name%-*}")
+    options=(--workers "${WORKERS:-24}" --coordinators "${COORDINATORS:-5}" --programs "${name%-*}")
     if [ "${name%-*}" = suspicion ] && [ -n "${MODEL:-}" ]; then
         options+=(--model "$MODEL")
     fi

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# soak.sh [SECONDS]: an hour, by default, of churn under a window on Kafka, with random faults and `tidewater verify`.
+# soak.sh [SECONDS]: an hour, by default, of churn under a window on five seats, with random faults and `tidewater verify`.
 # It fails if any answer was wrong or anything drifted, and leaves soak.svg in $RESULTS. It needs Linux.
 . "$(dirname "$0")/common.sh"
 
@@ -17,7 +17,7 @@ python3 -m venv "$RESULTS/venv"
 "$RESULTS/venv/bin/pip" install --quiet --disable-pip-version-check matplotlib
 
 rm -f "$RESULTS"/soak.*
-start --workers "${WORKERS:-6}" --log kafka --window 7d
+start --workers "${WORKERS:-6}" --coordinators 5 --window 7d
 python3 "$here/soak/attend.py" "$TIDEWATER" "$RESULTS" "$seconds" "$SEED" &
 attendant=$!
 # Only running jobs are signalled: the number of one that has ended may belong to another process by now.

@@ -1,24 +1,21 @@
 #!/usr/bin/env bash
 # How long results pause when each of three zones is frozen or killed, and when one coordinator or gateway is. The aims
-# are 1.5 s for a zone, one of which has Kafka's active controller, and 0.5 s for the others.
-# A build without zones loses the same processes, but 0.1.0 has no third coordinator.
+# are 1.5 s for a zone, and 0.5 s for the others.
 . "$(dirname "$0")/common.sh"
 
 gap=${GAP:-20} workers=${WORKERS:-4}
-layout=--replicas=2 third_coordinator=
-[[ $("$TIDEWATER" up --help) != *--zones* ]] || layout=--zones=3 third_coordinator=coordinator-2
 
 # nodes TARGET: the processes of a zone, or else the one that is named.
 nodes() {
     case $1 in
-    zone-0) echo broker-{0,3} {controller,coordinator,gateway}-0 "$(seq -f worker-%g 0 $((workers - 1)))" ;;
-    zone-1) echo broker-{1,4} {controller,coordinator,gateway}-1 "$(seq -f worker-%g "$workers" $((2 * workers - 1)))" ;;
-    zone-2) echo {broker,controller}-2 "$third_coordinator" ;;
+    zone-0) echo coordinator-{0,3} gateway-0 "$(seq -f worker-%g 0 $((workers - 1)))" ;;
+    zone-1) echo coordinator-{1,4} gateway-1 "$(seq -f worker-%g "$workers" $((2 * workers - 1)))" ;;
+    zone-2) echo coordinator-2 ;;
     *) echo "$1" ;;
     esac
 }
 
-start --workers "$workers" --log kafka "$layout"
+start --workers "$workers" --coordinators 5 --zones 3
 for harm in ${HARMS:-freeze kill}; do
     faults='' at=10
     for target in ${TARGETS:-coordinator-0 gateway-0 zone-0 zone-1 zone-2}; do

@@ -120,14 +120,9 @@ export class Cluster {
     return lines.slice(0, -1).map((line) => JSON.parse(line));
   }
 
-  /** With a file in place of its folder, the update log does not answer. */
-  async withoutUpdateLog(meanwhile: () => Promise<void>) {
-    const [folder, aside] = [join(this.folder, "cluster/data/log/updates"), join(this.folder, "aside")];
-    renameSync(folder, aside);
-    writeFileSync(folder, "");
-    await meanwhile();
-    rmSync(folder);
-    renameSync(aside, folder);
+  /** Without most of its seats, the log does not answer. */
+  async withoutLog(meanwhile: () => Promise<void>) {
+    await this.whileFrozen("coordinator-0", () => this.whileFrozen("coordinator-1", meanwhile));
   }
 
   /** Nothing can be stored under a file. */

@@ -234,7 +234,7 @@ test("a cluster that keeps failing does not look well", async (context) => {
     await cluster.apply(["insert,1,2,1"]);
   }
   await shows(page.getByRole("alert"), /Results may be out of date: \d+ epochs began lately/);
-  await cluster.withoutUpdateLog(() => shows(card(page, "Alerts"), "Alerts may be late"));
+  await cluster.withoutLog(() => shows(card(page, "Alerts"), "Alerts may be late"));
 });
 
 test("each replica is shown, and every page says when only one is in step or one is a shadow", async (context) => {

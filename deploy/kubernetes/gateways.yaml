@@ -48,11 +48,6 @@ spec:
             - { name: disk, mountPath: /var/lib/tidewater }
           envFrom:
             - secretRef: { name: tidewater-store }
-          # On Kafka, a gateway opens its port only once that answers.
-          startupProbe:
-            httpGet: { scheme: HTTPS, port: 7400, path: /healthz }
-            periodSeconds: 2
-            failureThreshold: 1800
           livenessProbe:
             httpGet: { scheme: HTTPS, port: 7400, path: /healthz }
           readinessProbe:

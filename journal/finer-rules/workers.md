@@ -183,7 +183,7 @@ served from the last superstep, writes are taken for 30 seconds, and exports and
 | A coordinator, or its way to append to a log | Another takes over. Writes and supersteps pause while [most witnesses](storage.md#logs-that-went-back) are away | Start another at the same address. For a new address, change `coordinators`, and restart the coordinators and the workers |
 | A gateway | Clients move to another | Start another. Only its audit log is lost |
 | A feed | Calls wait in their topic | Start it again, anywhere |
-| A Kafka broker or controller | Writes stall for [a fraction of a second](../../docs/kafka.md#a-failed-broker), or for three to five without watchers | Start it again or [replace it](kafka.md#losing-a-disk). Unless `kafka node` runs it, **never reuse a broker's id with an empty disk** |
+| A Kafka broker or controller | Writes stall for a fraction of a second, or for three to five without watchers | Start it again or [replace it](kafka.md#losing-a-disk). Unless `kafka node` runs it, **never reuse a broker's id with an empty disk** |
 | The store | Supersteps go on, and checkpoints wait. Writes go on, unless one of only two coordinators is down too. A recovery that needs the store waits 10 s, and then replays the log unless that is trimmed. If the store returns, it goes back to the checkpoint when that is quicker | Bring it back, or [adopt an empty one](storage.md#a-node-with-the-wrong-store) if it is gone for good |
 
 ## Sick workers

@@ -187,7 +187,7 @@ To try HTTPS and tokens on one machine:
     tidewater rings --url https://localhost:7400 --ca secrets/authority.pem
 
 `up` also takes these settings from the environment, as `TIDEWATER_CONFIG`, `TIDEWATER_TOKENS` and the other variables of `[security]` and `[gateway]`.
-With tokens and no `[security]`, it makes keys for mutual TLS in `DIR/data`, so that the nodes' ports are closed to strangers too. With tokens, [so are those of a Kafka that it starts](../../docs/kafka.md#on-one-machine). It notes in
+With tokens and no `[security]`, it makes keys for mutual TLS in `DIR/data`, so that the nodes' ports are closed to strangers too. With tokens, so are those of a Kafka that it starts. It notes in
 `DIR/data/protections` whether the cluster has tokens, HTTPS and mutual TLS, and refuses to resume it with less until that file is deleted.
 If the settings name an `audit` file, both gateways write to it.
 

@@ -23,7 +23,7 @@ const RUNS: &[&[&str]] = &[
         "--faults",
         "kill:worker,freeze:worker,slow:worker,kill:replica",
     ],
-    &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
+    &[CALLS, "--coordinators", "5", "--faults", "kill:voter,freeze:voter,kill:voter,crash,wipe:voter"],
     &[CALLS, "--workers", "1"],
     &[CALLS, "--workers", "4", "--require", "moves>=1"],
     &[CALLS, "--workers", "13", "--require", "moves>=1"],

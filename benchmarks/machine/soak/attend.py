@@ -18,7 +18,7 @@ from pathlib import Path
 
 # Dealt like cards, so that each has its turn before any has another.
 HARMS = [(harm, "worker") for harm in ("kill", "freeze", "wipe")] * 2 + [
-    (harm, role) for harm in ("kill", "freeze") for role in ("coordinator", "gateway", "broker", "controller")
+    (harm, role) for harm in ("kill", "freeze") for role in ("coordinator", "gateway", "coordinator", "coordinator")
 ]
 # A restart would hide a leak, so these are only ever frozen.
 NEVER_KILLED = ("worker-1", "gateway-1", "coordinator-1")
@@ -102,10 +102,10 @@ def sample():
         nodes = listing()["nodes"]
         memory = {
             f"{role}s": resident_mib(node for node in nodes if node["role"] == role)
-            for role in ("worker", "gateway", "broker")
+            for role in ("worker", "gateway", "coordinator")
         }
         memory |= {node["name"]: resident_mib([node]) for node in nodes if node["name"] in NEVER_KILLED}
-        disk = {folder: disk_mib(folder) for folder in ("data/store", "nodes", "kafka")}
+        disk = {folder: disk_mib(folder) for folder in ("data/store", "nodes", "data/coordinator-1")}
         record(memory_mib=memory, disk_mib=disk, machine={"load": os.getloadavg()[0]})
 
 

@@ -55,10 +55,10 @@ SERIES = [
     Series("Gateways' memory, MiB", sampled("memory_mib", "gateways"), 0.25),
     Series("A gateway that is never killed, MiB", sampled("memory_mib", "gateway-1"), 0.25),
     Series("A coordinator that is never killed, MiB", sampled("memory_mib", "coordinator-1"), 0.25),
-    Series("Brokers' memory, MiB", sampled("memory_mib", "brokers"), None),
+    Series("Coordinators' memory, MiB", sampled("memory_mib", "coordinators"), None),
     Series("The store, MiB", sampled("disk_mib", "data/store"), 0.25),
     Series("Workers' disks, MiB", sampled("disk_mib", "nodes"), 0.25),
-    Series("Kafka's disks, never trimmed, MiB", sampled("disk_mib", "kafka"), None),
+    Series("A seat's disk, never trimmed, MiB", sampled("disk_mib", "data/coordinator-1"), None),
     Series("The machine's load average", sampled("machine", "load"), None),
 ]
 

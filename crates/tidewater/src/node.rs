@@ -1,6 +1,6 @@
 //! What every role does before it takes up its own work: open its logs, stores and sockets as the settings say.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,19 +8,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site::SiteError;
-use tidewater_command::fatal::{Fatal, fatal};
-use tidewater_host::{Address, Host, Lanes, Log, LogError, LogName, MemoryWitnessDisk, Runtime};
+use tidewater_command::fatal::fatal;
+use tidewater_host::{Address, Host, Lanes, Log, LogName, MemoryWitnessDisk, Runtime};
 use tidewater_protocol::site::Site;
 use tidewater_quorum::Client;
-use tidewater_settings::{Endpoint, Security, Settings, required};
-use tidewater_storage::{CompressedLog, LogSpec, StoreSpec, open_cache, open_log, open_store};
+use tidewater_settings::{Endpoint, LogPlace, Security, Settings, required};
+use tidewater_storage::{CompressedLog, StoreSpec, open_cache, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 
-/// How long a command that somebody is watching waits for Kafka to answer.
-pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
-/// The same for the seats of a replicated log.
+use crate::commands::convert::convert_folder;
+use crate::seat::Route;
+use crate::seat::folder::FolderHost;
+
+/// How long a command that somebody is watching waits for the seats to answer.
 const SEATS_PATIENCE: Duration = Duration::from_secs(30);
 /// How often a node that waits says what for.
 pub const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,32 +36,38 @@ pub fn host_with_lanes(settings: &Settings, disk: Option<&Path>, lanes: Lanes) -
     open_host(settings, disk, lanes, None)
 }
 
-/// The same for a coordinator, which reads from its own `seat` if the log is replicated.
+/// The same for a coordinator, which reads from its own `seat` if it has one.
 pub fn host_beside(seat: Option<usize>, settings: &Settings) -> Result<Host> {
     open_host(settings, None, Lanes::in_turn(1), seat)
 }
 
+/// The same for a conversion, which reads logs that the settings do not name.
+pub fn host_on(settings: &Settings, updates: Arc<dyn Log>, control: Arc<dyn Log>) -> Result<Host> {
+    assemble(settings, None, Arc::new(TokioRuntime::new()?), updates, control)
+}
+
 fn open_host(settings: &Settings, disk: Option<&Path>, lanes: Lanes, seat: Option<usize>) -> Result<Host> {
-    let io = Handle::current();
-    let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
+    let route = Route::of(settings)?;
     let runtime: Arc<dyn Runtime> =
         Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?.with_lanes(lanes));
-    let open = |name: LogName, folder: &str| -> Result<Arc<dyn Log>> {
-        let log = required(&settings.cluster.log, "cluster", "log")?;
-        let LogSpec::Replicated(label) = &**log else { return Ok(open_log(log, folder, &io)?) };
-        // With connections of its own, no heartbeat and no control record waits behind updates.
-        let (seats, network) = (settings.cluster.seats()?, Arc::new(TcpNetwork::new(identity(settings)?)));
-        let client = Client::new(label.as_str(), seats, name, Arc::clone(&runtime), network, getrandom::u64()?);
-        let client = Arc::new(seat.into_iter().fold(client, Client::preferring));
-        Ok(match name {
-            LogName::Updates => Arc::new(CompressedLog::new(client, settings.compresses_log())),
-            LogName::Control => client,
-        })
-    };
+    let open = |log| route.client(log, Arc::clone(&runtime)).map(|it| seat.into_iter().fold(it, Client::preferring));
+    let (updates, control) = (Arc::new(open(LogName::Updates)?), Arc::new(open(LogName::Control)?));
+    assemble(settings, disk, runtime, Arc::new(CompressedLog::new(updates, settings.compresses_log())), control)
+}
+
+fn assemble(
+    settings: &Settings,
+    disk: Option<&Path>,
+    runtime: Arc<dyn Runtime>,
+    updates: Arc<dyn Log>,
+    control: Arc<dyn Log>,
+) -> Result<Host> {
+    let io = Handle::current();
+    let store = open_store(required(&settings.cluster.store, "cluster", "store")?, &io)?;
     Ok(Host {
         network: Arc::new(TcpNetwork::new(identity(settings)?)),
-        updates: open(LogName::Updates, "updates")?,
-        control: open(LogName::Control, "control")?,
+        updates,
+        control,
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
         witness: Arc::new(MemoryWitnessDisk::default()),
         runtime,
@@ -68,59 +75,47 @@ fn open_host(settings: &Settings, disk: Option<&Path>, lanes: Lanes, seat: Optio
     })
 }
 
-/// Waits for as long as it takes to [`prepare`] the log.
-///
-/// A thousand workers need not all ask Kafka the same thing. They do nothing until a coordinator has.
-pub async fn await_log(settings: &Settings) -> Result<()> {
-    let mut waited = Duration::ZERO;
-    loop {
-        let log = required(&settings.cluster.log, "cluster", "log")?.clone();
-        match spawn_blocking(move || prepare(&log, REMINDER_INTERVAL)).await? {
-            Err(error) if !error.is::<Fatal>() => {
-                waited += REMINDER_INTERVAL;
-                tracing::warn!("waiting for Kafka, for over {waited:?} now: {error}");
-            }
-            outcome => return outcome,
-        }
+/// The logs that a command is to fill.
+pub struct NewLogs {
+    pub control: Control,
+    /// No coordinator need run for logs that are in a folder.
+    host: Option<FolderHost>,
+}
+
+impl NewLogs {
+    /// Leaves them to the coordinators, and goes on following them.
+    pub async fn leave(self) -> Result<Control> {
+        futures::future::try_join_all(self.host.map(FolderHost::leave)).await.map(|_| self.control)
     }
 }
 
 /// Connects a command that somebody is watching to the logs that it is to fill.
-pub async fn connect_to_new_logs(settings: &Settings) -> Result<Control> {
-    let host = host(settings, None)?;
-    if !matches!(settings.cluster.log.as_deref(), Some(LogSpec::Replicated(_))) {
-        return Ok(Control::connect(&host).await?);
+pub async fn connect_to_new_logs(settings: &Settings) -> Result<NewLogs> {
+    let (world, mut host) = (host(settings, None)?, None);
+    if let LogPlace::Folder(folder) = settings.cluster.log_place()? {
+        convert_folder(settings, &folder, None, false).await?;
+        host.insert(FolderHost::new(&folder, Ipv4Addr::LOCALHOST.into(), None))
+            .try_take(settings, &world, false)
+            .await?;
     }
-    let connected = tokio::time::timeout(SEATS_PATIENCE, Control::connect(&host)).await;
-    Ok(connected.context("the replicated log does not answer; start every coordinator on it, with --log-only")??)
-}
-
-/// Makes Kafka's topics if they are new, and refuses any that could lose updates. It blocks.
-pub fn prepare(log: &LogSpec, patience: Duration) -> Result<()> {
-    let LogSpec::Kafka(kafka) = log else { return Ok(()) };
-    if kafka.is_exposed() {
-        tracing::warn!("{kafka} is used without TLS: whoever can reach it can read and change the graph");
-    }
-    kafka.prepare(patience).map_err(|error| match error {
-        LogError::Unavailable(_) => error.into(),
-        _ => fatal(error),
-    })
+    let connected = tokio::time::timeout(SEATS_PATIENCE, Control::connect(&world)).await;
+    let control = connected.context("the log does not answer; start every coordinator on it, with --log-only")??;
+    Ok(NewLogs { control, host })
 }
 
 /// Refuses logs that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one
 /// log from each other without end. A cluster of the same name is told apart by its place on S3, or it could trim the
 /// other's log behind checkpoints that only its own store has, or else by its [`site`].
-pub async fn ensure_own_topics(settings: &Settings, control: &Control) -> Result<()> {
-    let logs = match &**required(&settings.cluster.log, "cluster", "log")? {
-        LogSpec::Kafka(topics) => format!("the topics at {topics}"),
-        LogSpec::Folder(folder) => format!("the logs in {}", folder.display()),
-        LogSpec::Replicated(_) => "the coordinators' logs".into(),
-    };
+pub async fn ensure_own_logs(settings: &Settings, control: &Control) -> Result<()> {
     let own = logged_name(settings);
-    let logged = control.name(&own).await?;
+    ensure_same_name(&control.name(&own).await?, &own)
+}
+
+/// The same, for the name that some logs are known to have.
+pub fn ensure_same_name(logged: &str, own: &str) -> Result<()> {
     if logged != own {
         return Err(fatal(anyhow::anyhow!(
-            "{logs} belong to the cluster called {logged}, and this one is called {own}. \
+            "these logs belong to the cluster called {logged}, and this one is called {own}. \
              Give it logs of its own, or if it is the same cluster, correct `name` or `store` under [cluster]"
         )));
     }
@@ -137,12 +132,6 @@ pub fn site(settings: &Settings) -> Result<Site> {
         StoreSpec::S3 { endpoints, .. } => format!("on S3 at [{}]", endpoints.join(", ")),
     };
     Ok(Site { coordinators: settings.cluster.coordinators.iter().flatten().map(|it| coordinator(it)).collect(), store })
-}
-
-/// Whether a [`site`] has a coordinator that only this machine can reach.
-pub fn is_on_this_machine(site: &Site) -> bool {
-    let here = host_name();
-    site.coordinators.iter().any(|coordinator| coordinator.split_once(" on ").is_some_and(|(_, host)| host == here))
 }
 
 /// Starting again does not help a node of another cluster.
@@ -162,11 +151,6 @@ pub fn logged_name(settings: &Settings) -> String {
         // Machines may mount one folder under different paths.
         _ => cluster_name(settings),
     }
-}
-
-/// The cluster's name, out of what [`ensure_own_topics`] has logged.
-pub fn name_in(logged: &str) -> &str {
-    logged.split_once(' ').map_or(logged, |(name, _store)| name)
 }
 
 /// The name that the settings give, or the default.
@@ -207,15 +191,10 @@ pub fn refuse_exposure(security: &Security, address: SocketAddr, lacking: Option
 
 /// Refuses settings that have tokens and leave a way round them, even on loopback, unless the operator insists.
 pub fn refuse_bypass(settings: &Settings) -> Result<()> {
-    let lacking = match settings.cluster.log.as_deref() {
-        _ if settings.gateway.tokens.is_none() => return Ok(()),
-        _ if settings.security.authority.is_none() => {
-            "mutual TLS (the [security] that `tidewater certificates` prints)"
-        }
-        Some(LogSpec::Kafka(kafka)) if !kafka.has_login() => "a login for Kafka (see docs/kafka.md)",
-        _ => return Ok(()),
-    };
-    let danger = format!("tokens keep nobody out without {lacking}");
+    if settings.gateway.tokens.is_none() || settings.security.authority.is_some() {
+        return Ok(());
+    }
+    let danger = "tokens keep nobody out without mutual TLS (the [security] that `tidewater certificates` prints)";
     if settings.security.insecure != Some(true) {
         return Err(fatal(anyhow::anyhow!("{danger}; set that up, or set `insecure` under [security]")));
     }

@@ -2,6 +2,10 @@
 //!
 //! The voter shares the coordinator's port, but nothing that the rest of the coordinator does can hold it up or end it.
 
+pub mod folder;
+mod own;
+mod route;
+
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -17,12 +21,14 @@ use prometheus_client::registry::Registry;
 use tidewater_host::{Address, Host, LogName, Service};
 use tidewater_quorum::{Config, Status, Voter, is_for_voter};
 use tidewater_settings::Settings;
-use tidewater_storage::{FolderDisk, LogLabel};
-use tidewater_transport::{Server, TcpNetwork, TokioRuntime};
+use tidewater_storage::FolderDisk;
+use tidewater_transport::{Server, TokioRuntime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
+pub use self::own::{OwnSeats, Placing};
+pub use self::route::Route;
 use crate::monitoring::{Readiness, gauge};
 use crate::node;
 
@@ -74,24 +80,19 @@ pub struct Seat {
 }
 
 impl Seat {
-    /// Takes the seat of the coordinator that others reach at `address`, with the copy of the log that is in its `dir`.
-    pub async fn take(
-        threads: SeatThreads,
-        settings: &Settings,
-        label: &LogLabel,
-        (address, dir): (&Address, &Path),
-    ) -> Result<Self> {
-        let mut config = Config::new(label.as_str(), settings.cluster.seats()?, settings.cluster.seat_of(address)?);
+    /// Takes the seat that has this `number`, with the copy of the log that is in `dir`.
+    pub async fn take(threads: SeatThreads, settings: &Settings, number: usize, dir: &Path) -> Result<Self> {
+        let route = Route::of(settings)?;
+        let mut config = Config::new(route.label.as_str(), route.seats.clone(), number);
         config.zone = settings.cluster.zone.as_ref().map(ToString::to_string);
-        let disk = open_disk(&label.folder_in(dir), threads.handle()).await?;
+        let disk = open_disk(&route.label.folder_in(dir), threads.handle()).await?;
         if let Some(size) = disk.size_bytes() {
             config.margin_bytes = config.margin_bytes.min(size / MARGINS_PER_DISK_MIN);
             config.segment_bytes = config.segment_bytes.min(size / SEGMENTS_PER_DISK_MIN);
         }
         let voter = {
             let _entered = threads.handle().enter();
-            let (runtime, network) = (TokioRuntime::new()?, TcpNetwork::new(node::identity(settings)?));
-            Voter::start(config, Arc::new(runtime), Arc::new(network), Arc::new(disk), getrandom::u64()?)
+            Voter::start(config, Arc::new(TokioRuntime::new()?), route.network(), Arc::new(disk), getrandom::u64()?)
         };
         Ok(Self { voter: Arc::new(voter), threads, has_past: AtomicBool::new(false) })
     }
@@ -110,15 +111,16 @@ impl Seat {
         });
     }
 
-    /// Adds its figures, and says whether it counts in both logs.
-    pub fn describe(&self, registry: &mut Registry) -> Readiness {
-        let logs = LogName::BOTH.map(|log| self.voter.status(log));
-        let sum = |figure: fn(&Status) -> u64| logs.iter().map(figure).sum();
+    /// Adds the figures of a process's seats, and says whether each counts in both logs.
+    pub fn describe(seats: &[Self], registry: &mut Registry) -> Readiness {
+        let logs = Vec::from_iter(seats.iter().map(|seat| LogName::BOTH.map(|log| seat.voter.status(log))));
+        let sum = |figure: fn(&Status) -> u64| logs.iter().flatten().map(figure).sum();
+        let position = logs.iter().map(|[updates, _]| updates.committed).max().unwrap_or(0);
         gauge(registry, "coordinator_log_leads", "How many of the two logs it leads", sum(|it| it.is_in_office.into()));
         gauge(registry, "coordinator_log_terms", "Counts the elections of both logs", sum(|it| it.term));
         gauge(registry, "coordinator_log_bytes", "The size of its copy of both", sum(|it| it.bytes));
-        gauge(registry, "coordinator_log_position", "The last update that it knows to be durable", logs[0].committed);
-        self.trouble().map_or(Ok(()), Err)
+        gauge(registry, "coordinator_log_position", "The last update that it knows to be durable", position);
+        seats.iter().find_map(Self::trouble).map_or(Ok(()), Err)
     }
 
     /// Says from time to time why it does not count, for as long as it does not.

@@ -18,8 +18,8 @@ from pathlib import Path
 from . import disks
 from .record.gateway import exchange
 
-HOMES = {"coordinator": (0, 3), "gateway": (1, 2), "controller": (0, 1, 2)}
-ROLES = {"worker": 8, "coordinator": 2, "gateway": 2, "broker": 3, "controller": 1, "store": 1}
+HOMES = {"gateway": (1, 2)}
+ROLES = {"worker": 8, "coordinator": 6, "gateway": 2, "store": 1}
 MOMENTS = "any", "migration", "checkpoint", "recovery", "resizing"
 SECONDS_TO_RESTART = 1
 FAULTS = "kill", "freeze", "kill all", "freeze all", "wipe", "old disk", "damaged disk", "full disk"
@@ -30,7 +30,7 @@ def schedule(seed, services, machines, begin, end):
     """Yields (time, machine, moment, role, fault, seconds). About half come in pairs."""
     rng, due = random.Random(seed), begin
     workers = range(services, machines) or range(services)  # with no machines of their own, they share the services'
-    homes = HOMES | {"broker": range(services), "store": range(machines), "worker": workers}
+    homes = HOMES | {"coordinator": range(services), "store": range(machines), "worker": workers}
     while (due := due + rng.uniform(12, 28)) < end - 20:
         moment = rng.choice(MOMENTS)
         first = "worker" if moment in ("checkpoint", "recovery") else None
@@ -161,8 +161,6 @@ class Harm:
 
 def _role(command):
     program = Path(command[0]).name
-    if program == "java" and (node := re.search(r"/kafka-(\d+)\b(?!\.)", " ".join(command))):
-        return "controller" if int(node[1]) <= 3 else "broker"
     if program == "tidewater":
         return next((word for word in command[1:] if word in ROLES), None)
     return "store" if program == "weed" else None

@@ -1,4 +1,4 @@
-"""A campaign on one machine: `tidewater up` with Kafka and tokens, amid faults that leave nodes alive but unwell.
+"""A campaign on one machine: `tidewater up` with five seats and tokens, amid faults that leave nodes alive but unwell.
 
 One more worker and one more gateway are started here, so that they can come back with a wrong clock or another store.
 Beside each such fault, nodes are killed and frozen at random. Only processes of this cluster are touched.
@@ -22,7 +22,7 @@ from .record.tokens import issue
 
 DAY = 86_400
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
-VICTIMS = {"worker": 5, "gateway": 3, "coordinator": 2, "broker": 1, "controller": 1}
+VICTIMS = {"worker": 5, "gateway": 3, "coordinator": 4}
 
 
 class Local:
@@ -38,7 +38,7 @@ class Local:
         "gateway with an empty store",
         "gateway with a stale store",
         "store blinks",
-        "three brokers frozen",
+        "three coordinators frozen",
         "everything killed",
     )
 
@@ -51,7 +51,7 @@ class Local:
         limit = ["--memory-limit", memory_limit] if memory_limit else []
         config = ["--config", self.dir / "tidewater.toml"]
         self.commands = {
-            "up": ["up", "--dir", self.dir, "--port", port, "--log", "kafka", "--window", f"{window}s", *limit],
+            "up": ["up", "--dir", self.dir, "--port", port, "--coordinators", "5", "--window", f"{window}s", *limit],
             "worker": ["worker", *config, "--name=extra", "--machine=extra", "--dir", self.folder / "extra", *limit],
             "gateway": ["gateway", *config, f"--listen=127.0.0.1:{port + 999}", "--audit", self.audits[0]],
         }
@@ -130,7 +130,7 @@ class Local:
             print(json.dumps(self.faults[-1]), flush=True)
 
     def _strike(self, run):
-        """Kills and freezes, but thaws no broker, since `replicas` counts on three staying frozen."""
+        """Kills and freezes, but thaws no coordinator, since `replicas` counts on three staying frozen."""
         rng = random.Random(f"{run.seed}:strikes")
         run.loaded.wait()
         while not run.stopping.wait(rng.uniform(4, 12)):
@@ -138,7 +138,7 @@ class Local:
             fault, seconds = rng.choice(("kill", "kill", "freeze")), rng.choice((1, 2.2, 4))
             if nodes := self._nodes(role):
                 node = rng.choice(nodes)
-                if fault == "freeze" and role != "broker":
+                if fault == "freeze" and role != "coordinator":
                     self._freeze([node], seconds)
                 else:
                     with self._noting(role, "kill", node["name"]):
@@ -161,8 +161,8 @@ class Local:
                     self._stutter(rng, run, rng.sample(self._nodes("worker"), 1 if fault == "stutter" else 2))
                 elif fault == "store blinks":
                     self._blink(rng, run)
-                elif fault == "three brokers frozen":
-                    self._freeze(rng.sample(self._nodes("broker"), 3), 8)
+                elif fault == "three coordinators frozen":
+                    self._freeze(rng.sample(self._nodes("coordinator"), 3), 8)
                 elif fault == "everything killed":
                     self._kill_everything()
                 else:

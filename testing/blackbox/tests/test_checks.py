@@ -256,7 +256,7 @@ class Checks(unittest.TestCase):
         del self.events["whole log"]
         self.found("log")
 
-    def test_an_acknowledgement_from_two_brokers(self):
+    def test_an_acknowledgement_from_two_coordinators(self):
         self.events["stalled"] |= {"status": 200, "body": {"position": 1}}
         self.found("replicas", "positions")
 

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tidewater_client::Client;
@@ -141,26 +140,6 @@ fn choose_programs(options: &[&str]) -> bool {
         || files.any(|text| text.contains("programs =") || text.contains("model ="))
 }
 
-/// Whether `TIDEWATER_TEST_LOG=replicated` asks for every cluster to run on the replicated log.
-pub fn is_log_replicated() -> bool {
-    std::env::var("TIDEWATER_TEST_LOG").is_ok_and(|log| log == "replicated")
-}
-
-/// With [`is_log_replicated`], three seats take the place of the default log, and five that of the folder's Kafka.
-fn on_chosen_log<'a>(options: &[&'a str]) -> Vec<&'a str> {
-    let mut options = options.to_vec();
-    let (replacement, at) =
-        (["--log=replicated", "--coordinators=5"], options.iter().position(|it| it.starts_with("--log")));
-    match at.map(|at| (at, &options[at..])) {
-        _ if !is_log_replicated() => {}
-        None => options.push(replacement[0]),
-        Some((at, ["--log=kafka", ..])) => drop(options.splice(at..=at, replacement)),
-        Some((at, ["--log", "kafka", ..])) => drop(options.splice(at..=at + 1, replacement)),
-        Some(_) => {}
-    }
-    options
-}
-
 fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
     // Most tests expect `fraud`'s results, which can be worked out by hand and do not change with a model.
     let is_restored = dir.join("data/restored-settings.toml").exists();
@@ -175,7 +154,7 @@ fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
             .env("TIDEWATER_TAKE_OLD_CALLS", "true")
             .args(["up", "--port", &port, "--dir"])
             .arg(dir)
-            .args(on_chosen_log(options))
+            .args(options)
             .args(programs),
     )
 }
@@ -185,9 +164,7 @@ impl Drop for Cluster {
         if !std::thread::panicking() {
             return;
         }
-        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        let kafka_members = entries(&self.dir().join("kafka")).flat_map(|disk| entries(&disk));
-        for file in entries(&self.dir().join("logs")).chain(kafka_members.map(|member| member.join("kafka.log"))) {
+        for file in fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten().map(|entry| entry.path()) {
             let log = fs::read_to_string(&file).unwrap_or_default();
             let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(TAIL_LINES)).collect();
             eprintln!("--- {}\n{}", file.display(), tail.join("\n"));
@@ -195,7 +172,7 @@ impl Drop for Cluster {
         let said = self.supervisor.show_output();
         let mut endings: Vec<_> = said.lines().filter(|line| line.contains("starting it")).map(Into::into).collect();
         endings.extend(self.supervisor.last_words().map(|words| format!("tidewater up {words}")));
-        post_mortem(self.folder.path(), &endings);
+        post_mortem(&endings);
     }
 }
 
@@ -211,18 +188,6 @@ impl Node {
         wait_for("a node to stop", || self.has_stopped().then_some(()));
     }
 
-    /// Freezes it at the worst moment, which is while it holds the lock of the local log. It must be writing there.
-    pub fn freeze_with_log_lock(&self) {
-        wait_for("a node to freeze with the log's lock", || {
-            self.freeze();
-            if self.holds_log_lock() {
-                return Some(());
-            }
-            self.thaw();
-            None
-        });
-    }
-
     /// Lets a frozen node go on.
     pub fn thaw(&self) {
         self.signal(Signal::CONT);
@@ -232,33 +197,14 @@ impl Node {
     pub fn wipe(&self) {
         self.freeze();
         wait_for("a disk to be wiped", || fs::remove_dir_all(&self.dir).ok());
-        self.kill_with_corrupt_disk();
-    }
-
-    /// Kills a node whose disk was changed while it was frozen. The supervisor watches Kafka's disks, and may have been first.
-    pub fn kill_with_corrupt_disk(&self) {
-        match kill_process(self.process_id(), Signal::KILL) {
-            Err(Errno::SRCH) if matches!(&*self.role, "broker" | "controller") => {}
-            outcome => outcome.unwrap_or_else(|error| panic!("cannot kill {}: {error}", self.name)),
-        }
+        self.kill();
     }
 
     /// Whether every thread has stopped or ended.
     fn has_stopped(&self) -> bool {
         let is_running = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
-        !self.proc_entries("task").any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_running))
-    }
-
-    fn holds_log_lock(&self) -> bool {
-        let is_segment = |file: PathBuf| file.extension().is_some_and(|extension| extension == "log");
-        self.proc_entries("fd").filter(|fd| fs::read_link(fd.path()).is_ok_and(is_segment)).any(|fd| {
-            let info = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.pid, fd.file_name().display()));
-            info.is_ok_and(|info| info.contains("\nlock:"))
-        })
-    }
-
-    fn proc_entries(&self, folder: &str) -> impl Iterator<Item = fs::DirEntry> {
-        fs::read_dir(format!("/proc/{}/{folder}", self.pid)).into_iter().flatten().flatten()
+        let mut threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        !threads.any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_running))
     }
 
     fn signal(&self, signal: Signal) {
@@ -267,49 +213,5 @@ impl Node {
 
     fn process_id(&self) -> Pid {
         Pid::from_raw(self.pid).expect("a process id is positive")
-    }
-}
-
-#[cfg(test)]
-#[cfg(target_os = "linux")]
-mod tests {
-    use super::*;
-
-    const LOCKER: &str = "
-import fcntl, sys, time
-segment = open(sys.argv[1])
-print('ready', flush=True)
-while True:
-    for operation in fcntl.LOCK_EX, fcntl.LOCK_UN:
-        fcntl.flock(segment, operation)
-        time.sleep(0.001)
-";
-
-    #[test]
-    fn only_a_node_of_kafkas_may_be_gone_before_it_is_killed_with_its_disk() {
-        // No process can have this id.
-        let gone = |role: &str| Node {
-            name: "gone".into(),
-            role: role.into(),
-            zone: None,
-            pid: i32::MAX,
-            dir: PathBuf::new(),
-        };
-        let outcome = |role| std::panic::catch_unwind(|| gone(role).kill_with_corrupt_disk()).is_ok();
-        assert_eq!(["broker", "controller", "worker"].map(outcome), [true, true, false]);
-    }
-
-    #[test]
-    fn a_node_can_be_frozen_with_the_lock_of_a_segment() {
-        let segment = tempfile::NamedTempFile::with_suffix(".log").unwrap();
-        let locker = Process::spawn(Command::new("python3").args(["-c", LOCKER]).arg(segment.path()));
-        wait_for("the locker", || locker.output().contains("ready").then_some(()));
-        let pid = locker.pid().as_raw_nonzero().get();
-        let node = Node { name: "locker".into(), role: "worker".into(), zone: None, pid, dir: PathBuf::new() };
-        for _ in 0..10 {
-            node.freeze_with_log_lock();
-            segment.reopen().unwrap().try_lock().unwrap_err();
-            node.thaw();
-        }
     }
 }

@@ -28,7 +28,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-pub use cluster::{Cluster, Node, is_log_replicated};
+pub use cluster::{Cluster, Node};
 pub use folder::Folder;
 pub use ports::Ports;
 pub use post_mortem::post_mortem;

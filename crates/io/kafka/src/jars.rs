@@ -20,7 +20,7 @@ const THRIFT: [&str; 5] = [
 ];
 
 /// Where Tidewater keeps what it has fetched or built: `tidewater` under `$XDG_CACHE_HOME`, or under `~/.cache`.
-pub fn cache_folder() -> PathBuf {
+fn cache_folder() -> PathBuf {
     let chosen = std::env::var_os("XDG_CACHE_HOME").filter(|folder| !folder.is_empty()).map(PathBuf::from);
     chosen.unwrap_or_else(|| std::env::home_dir().unwrap_or_default().join(".cache")).join("tidewater")
 }
@@ -56,11 +56,6 @@ impl Jars {
     /// Where they are.
     pub fn folder(&self) -> &Path {
         &self.0
-    }
-
-    #[cfg(test)]
-    pub(crate) fn none() -> Self {
-        Self(PathBuf::new())
     }
 
     /// Java with the jars on its class path. Options and a main class come next.

@@ -1,58 +1,17 @@
-//! Runs Apache Kafka: a whole cluster on one machine ([`LocalKafka`]), or one [`Node`] of a cluster on many.
-//!
-//! Kafka trusts a node to have what it had. A broker that returns with an old, empty or damaged disk can be elected,
-//! and then the others erase their logs to match. So every node is run by a [`Keeper`], which lets it neither lead nor
-//! vote until it has caught up or has been compared with the others.
-//!
-//! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
+//! Starts one [`Node`] of an Apache Kafka cluster, to try a feed on, or to convert the logs that an earlier release kept
+//! there. It only launches: Kafka's own rules decide what becomes of a failed node or disk.
 
-mod admin;
-mod bootstrap_proxy;
-mod connections;
-mod disk;
-mod election;
-mod ending;
-mod fencing;
-mod gate;
-mod handover;
-mod history;
-mod inventory;
 mod jars;
-mod keeper;
-mod keys;
 mod listeners;
-mod local;
-mod membership;
-mod metadata;
 mod node;
-mod relay;
-mod repair;
-mod roll_call;
-mod segments;
-mod status;
-mod supervisor;
-mod wire;
-mod zones;
 
 use std::io;
 use std::path::Path;
 
-pub use admin::describe_topics;
-pub use fencing::Watcher;
-pub use jars::{Jars, cache_folder};
-pub use keeper::{Keeper, Mandate};
-pub use keys::Keys;
-pub use local::{LocalKafka, LocalOptions};
+pub use jars::Jars;
 pub use node::{Node, Process, Role, Voter};
-pub use status::Member;
-pub use zones::{ZONES, local_zone, zone_setting};
 
-/// How many brokers hold each partition, unless they are in [zones].
-const REPLICAS: usize = 4;
-/// How many of them have synced a record before anyone is told of it.
-const REPLICAS_SYNCED_MIN: usize = 3;
-
-/// Why Kafka could not be run or mended.
+/// Why Kafka could not be run.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Java is missing or too old.
@@ -69,21 +28,9 @@ pub enum Error {
     #[error("{what}: {cause}")]
     #[allow(missing_docs)]
     Io { what: String, cause: io::Error },
-    /// Kafka did not do what it was asked. It may next time.
-    #[error("Kafka is not ready: {0}")]
-    NotReady(String),
-    /// Every start would end as this one did, until a person mends something.
+    /// A node's folder cannot be used.
     #[error("{0}")]
-    Hopeless(String),
-    /// Going on could lose acknowledged records.
-    #[error("{0}; see docs/kafka.md")]
-    Unsafe(String),
-}
-
-impl Error {
-    fn is_for_lack_of_room(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if disk::is_for_lack_of_room(cause))
-    }
+    Folder(String),
 }
 
 /// Names the file that an I/O error is about.

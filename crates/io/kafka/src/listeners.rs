@@ -25,37 +25,6 @@ impl<'a> Settings<'a> {
     fn listeners(&self) -> impl Iterator<Item = (&'a str, &'a str)> {
         self.list("listeners").map(|listener| listener.split_once("://").unwrap_or_default())
     }
-
-    fn controller_listener(&self) -> &'a str {
-        self.list("controller.listener.names").next().unwrap_or_default()
-    }
-}
-
-/// Whether a node with these settings reaches the controllers without TLS or a login.
-pub fn are_controllers_plain(properties: &str) -> bool {
-    let settings = Settings::parse(properties);
-    settings.protocol(settings.controller_listener()).is_some_and(|it| it.eq_ignore_ascii_case("PLAINTEXT"))
-}
-
-/// Whether a node with these settings listens with TLS anywhere.
-pub fn has_tls(properties: &str) -> bool {
-    let settings = Settings::parse(properties);
-    settings.listeners().filter_map(|(name, _)| settings.protocol(name)).any(|it| it.to_uppercase().ends_with("SSL"))
-}
-
-/// The name and the address of the listener on which a controller with these settings hears the others.
-pub fn for_controllers(properties: &str) -> Option<(String, String)> {
-    let settings = Settings::parse(properties);
-    let (name, address) = settings.listeners().find(|it| it.0.eq_ignore_ascii_case(settings.controller_listener()))?;
-    let every_interface = if address.starts_with(':') { "0.0.0.0" } else { "" };
-    Some((name.to_uppercase(), format!("{every_interface}{address}")))
-}
-
-/// The name of the listener on which brokers with these settings hear each other.
-pub fn between_brokers(properties: &str) -> String {
-    let Settings(settings) = Settings::parse(properties);
-    let name = settings.get("inter.broker.listener.name").or(settings.get("security.inter.broker.protocol"));
-    name.copied().unwrap_or("PLAINTEXT").into()
 }
 
 /// The addresses on which a node with these `KEY=VALUE` lines would listen without both TLS and a login.

@@ -1,4 +1,5 @@
-//! Where Tidewater keeps what it must not lose: logs, in a folder or on Kafka, and objects, in a folder or on S3.
+//! Where Tidewater keeps what it must not lose: a seat's disk, and objects, in a folder or on S3. The logs that earlier
+//! releases kept in a folder or on Kafka are opened here too, to be converted.
 //!
 //! Everything here takes a tokio [`Handle`] and does its waiting there or on threads of its own, so the futures may be
 //! polled from any thread. Opening is cheap and touches no network: a log connects on first use.
@@ -29,7 +30,7 @@ pub use tidewater_host::RECORD_BYTES_MAX;
 /// How much one process may have waiting to be appended to one log. Beyond it, appends are refused for the moment.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 
-/// How long a call to a log may take. It outlasts Kafka's choice of a new leader, so that most appends ride it out.
+/// How long a call to a log may take.
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 
 /// A log or store that was named wrongly or cannot be set up.
@@ -49,9 +50,9 @@ impl OpenError {
 /// Where a cluster's logs are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogSpec {
-    /// In a folder that the processes of one machine share. It is one copy.
+    /// In a folder that the coordinators of one machine share.
     Folder(PathBuf),
-    /// In Kafka topics, which [`KafkaSpec::prepare`] makes.
+    /// In Kafka's topics. They can only be converted.
     Kafka(KafkaSpec),
     /// On the coordinators' disks, a copy on each.
     Replicated(LogLabel),
@@ -93,7 +94,7 @@ impl FromStr for LogSpec {
     }
 }
 
-/// Opens the log called `name`, which is `updates` or `control`.
+/// Opens an earlier release's log called `name`, which is `updates` or `control`.
 pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn Log>, OpenError> {
     match spec {
         // Every node needs each control record since the last snapshot, while a checkpoint soon stands in for an update.
@@ -106,19 +107,11 @@ pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn 
 
 /// Holds a call to [`CALL_LIMIT`], by `runtime`'s clock but on the caller's thread.
 async fn in_time<T>(runtime: &Handle, call: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
-    within(runtime, CALL_LIMIT, call).await
-}
-
-async fn within<T>(
-    runtime: &Handle,
-    limit: Duration,
-    call: impl Future<Output = Result<T, LogError>>,
-) -> Result<T, LogError> {
     let limited = {
         let _context = runtime.enter();
-        tokio::time::timeout(limit, call)
+        tokio::time::timeout(CALL_LIMIT, call)
     };
-    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {limit:?}"))))
+    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
 }
 
 /// Runs a call that blocks, within [`CALL_LIMIT`].

@@ -57,7 +57,7 @@ impl Control {
     pub async fn connect(host: &Host) -> Result<Self, ControlError> {
         let mut trimmed = None;
         loop {
-            match Self::read_from_snapshot(host).await {
+            match Self::read_to(host, append(host, &ControlRecord::Marker).await?).await {
                 // The log was trimmed past the snapshot that had just been found, so by now it has a newer one.
                 Err(ControlError::Log(LogError::Trimmed(position))) if Some(position) > trimmed => {
                     trimmed = Some(position)
@@ -67,12 +67,12 @@ impl Control {
         }
     }
 
-    async fn read_from_snapshot(host: &Host) -> Result<Self, ControlError> {
-        let marker = append(host, &ControlRecord::Marker).await?;
-        let mut control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
+    /// Reads the log as far as `end`, from the last snapshot before that, and appends nothing.
+    pub async fn read_to(host: &Host, end: Position) -> Result<Self, ControlError> {
+        let mut control = Self::resume(host, find_snapshot(&*host.control, end).await?);
         let view = Arc::clone(&control.view);
         control.host = with_whole_log(host, move || view.with(|view| Prefix::of(&view.state)));
-        control.read_until(marker).await?;
+        control.read_until(end).await?;
         Ok(control)
     }
 

@@ -38,22 +38,11 @@ pub async fn join(site: &Site, control: &Control) -> Result<(), SiteError> {
 
 /// The same for a coordinator. Blank logs get its site, and of two the first wins.
 pub async fn settle(site: &Site, control: &Control) -> Result<(), SiteError> {
-    enter(site, control, |logged| site.resembles(logged)).await
-}
-
-/// The same for whoever starts all nodes, and knows better than by the coordinators which logged site `is_own`. The
-/// cluster has its site from then on.
-pub async fn settle_if(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
-    enter(site, control, is_own).await?;
-    Ok(impose(site, control).await?)
-}
-
-async fn enter(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
     if control.read(|state| state.site().is_none()) {
         mark(site, control).await;
         control.propose(&ControlRecord::Settle(site.clone())).await?;
     }
-    await_admission(control, is_own).await?;
+    join(site, control).await?;
     if control.read(|state| state.site() != Some(site)) {
         mark(site, control).await;
     }
@@ -167,7 +156,7 @@ mod tests {
             let adoption = adoption_key(own.read(|state| state.cluster()).unwrap());
             elsewhere.store.put(&adoption, "".into()).await.unwrap();
             settle(&moved, &other).await.unwrap();
-            settle_if(&moved, &other, |_| false).await.unwrap();
+            impose(&moved, &other).await.unwrap();
             assert_eq!(other.read(|state| state.site().cloned()), Some(moved));
         });
     }
@@ -197,11 +186,11 @@ mod tests {
         let elsewhere = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
         cluster.block_on(async {
             settle(&site(&["coordinator"], "/lost"), &Control::connect(&cluster.host()).await.unwrap()).await.unwrap();
-            let (moved, control) = (site(&["coordinator"], "/new"), Control::connect(&elsewhere).await.unwrap());
-            let advice = settle_if(&moved, &control, |_| false).await.unwrap_err().to_string();
+            let (moved, control) = (site(&["another"], "/new"), Control::connect(&elsewhere).await.unwrap());
+            let advice = settle(&moved, &control).await.unwrap_err().to_string();
             let named = advice.split(' ').skip_while(|word| *word != "named").nth(1).unwrap();
             elsewhere.store.put(named, Bytes::new()).await.unwrap();
-            settle_if(&moved, &control, |_| false).await.unwrap();
+            settle(&moved, &control).await.unwrap();
         });
     }
 }

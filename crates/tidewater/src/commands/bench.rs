@@ -81,8 +81,8 @@ pub struct Arguments {
     #[arg(long, value_name = "SECOND")]
     export_at: Option<u32>,
     /// Harm nodes on this machine, as in kill:worker@20,freeze:gateway-0@30+8,slow:leader@healed+10,wipe:replica@healed.
-    /// `worker`, `leader` and `replica` are of the replica that answers, `log-leader` and `log-follower` are coordinators with
-    /// --log replicated, and `healed` waits out the fault before
+    /// `worker`, `leader` and `replica` are of the replica that answers, `log-leader` and `log-follower` are coordinators,
+    /// and `healed` waits out the fault before
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Set a greedy reader on the cluster during the stream. A cluster that is started for this has tokens

@@ -16,13 +16,14 @@ use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, D
 use tidewater_host::{Address, Host, Watched, race};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_records::Numbering;
-use tidewater_settings::{self as settings, Settings};
-use tidewater_storage::{FolderWitnessDisk, LogSpec};
+use tidewater_settings::{self as settings, LogPlace, Settings};
+use tidewater_storage::FolderWitnessDisk;
 
-use super::convert::Drafter;
+use super::convert::{Drafter, convert_folder};
 use super::rebuild::disks::{self, DiskService};
 use crate::monitoring::{self, gauge};
 use crate::node;
+use crate::seat::folder::FolderHost;
 use crate::seat::{Seat, SeatThreads};
 use crate::supervisor::stop_requested;
 
@@ -45,10 +46,10 @@ pub struct Arguments {
     /// replicated log it is also your word that this disk has not gone back, for when too few others run to confirm that.
     #[arg(long)]
     accept_loss: bool,
-    /// Keep the replicated log, and do nothing else. `tidewater restore` and `rebuild` need that for their new logs
+    /// Keep the log, and do nothing else. `tidewater restore` and `rebuild` need that for their new logs
     #[arg(long, conflicts_with = "await_conversion")]
     log_only: bool,
-    /// Let `tidewater convert` write this coordinator's copy of a replicated log, and do nothing else
+    /// Let `tidewater convert` write this coordinator's copy of the log, and do nothing else
     #[arg(long)]
     await_conversion: bool,
     /// Take the seat along if the rest fails. That suits `up`, which then ends the whole cluster and says why
@@ -77,18 +78,27 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     }
     settings.engine.ensure_window_to_end().map_err(fatal)?;
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
-    let log = match settings.cluster.log.as_deref() {
-        Some(LogSpec::Replicated(label)) => Some((label, SeatThreads::start()?)),
-        _ if log_only || await_conversion => return Err(fatal(anyhow::anyhow!("that needs `log = \"replicated\"`"))),
-        _ => None,
+    let place = settings.cluster.log_place()?;
+    let threads = match &place {
+        LogPlace::Coordinators(_) => (!await_conversion).then(SeatThreads::start).transpose()?,
+        LogPlace::Folder(_) if await_conversion => {
+            return Err(fatal(anyhow::anyhow!("--await-conversion needs settings without a folder as their `log`")));
+        }
+        LogPlace::Folder(_) => None,
     };
-    let (server, address) = match log.as_ref().filter(|_| !await_conversion) {
-        Some((_, threads)) => threads.listen(&settings, listen, own.advertise.as_deref())?,
+    let (server, address) = match &threads {
+        Some(threads) => threads.listen(&settings, listen, own.advertise.as_deref())?,
         None => node::listen(&settings, listen, own.advertise.as_deref())?,
     };
-    let seat_number = log.as_ref().map(|_| settings.cluster.seat_of(&address)).transpose()?;
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
-    if let Some((label, _)) = log.as_ref().filter(|_| await_conversion) {
+    let (seat_number, folder) = match &place {
+        LogPlace::Coordinators(_) => (Some(settings.cluster.seat_of(&address)?), None),
+        LogPlace::Folder(folder) => {
+            convert_folder(&settings, folder, Some(&dir), accept_loss).await?;
+            (None, Some(FolderHost::new(folder, listen.ip(), address.rsplit_once(':').map(|(host, _port)| host))))
+        }
+    };
+    if let (LogPlace::Coordinators(label), true) = (&place, await_conversion) {
         let drafter = Arc::new(Drafter::open(&dir, label).await?);
         tracing::info!("waiting on {} for `tidewater convert`", server.address());
         tokio::select! {
@@ -111,6 +121,13 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();
+    if let LogPlace::Folder(folder) = &place {
+        tracing::warn!(
+            "every copy of the log is in {}, and none in a coordinator's `dir`: it survives crashes, but not the loss of \
+             that disk. See docs/log.md for more copies",
+            folder.display()
+        );
+    }
     let disk = open_disk(&dir).await?;
     let host = Host { witness: disk.clone(), ..node::host_beside(seat_number, &settings)? };
     let dates = DateSettings {
@@ -121,9 +138,9 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
     let vitals = coordinator.vitals();
     tracing::info!("listening on {}", server.address());
-    let (seat, server) = match log {
-        Some((label, threads)) => {
-            let seat = Seat::take(threads, &settings, label, (&address, &dir)).await?;
+    let (seat, server) = match threads.zip(seat_number) {
+        Some((threads, number)) => {
+            let seat = Seat::take(threads, &settings, number, &dir).await?;
             seat.serve(server, Some(service.clone()));
             if log_only {
                 seat.voter().allow_founding();
@@ -157,6 +174,12 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
             (None, server) => server.expect("only a seat takes it").serve(service.clone()).await,
         }
     };
+    let hosting = async {
+        match &folder {
+            Some(folder) => folder.stand_by(&settings, &host, accept_loss).await,
+            None => std::future::pending().await,
+        }
+    };
     let metrics = monitoring::serve(own.metrics, |registry| {
         let CoordinatorVitals { is_active, workers_heard, control_position, is_collection_failing, readiness } =
             vitals();
@@ -168,11 +191,12 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         let (size, free) = disk.size_and_free();
         gauge(registry, "coordinator_disk_bytes", "The size of the disk that has its `dir`", size);
         gauge(registry, "coordinator_disk_free_bytes", "How much of that disk is free", free);
-        let of_seat = seat.as_ref().map_or(Ok(()), |seat| seat.describe(registry));
+        let of_seat = Seat::describe(folder.as_ref().map_or(seat.as_slice(), FolderHost::seats), registry);
         idleness.with(|it| it.clone()).map_or(of_seat.and(readiness), Err)
     });
     tokio::select! {
         Err(error) = metrics => Err(error),
+        Err(error) = hosting => Err(error),
         never = serving => match never {},
         error = coordinating => Err(error),
         () = stop => Ok(()),
@@ -186,13 +210,11 @@ async fn coordinate(
     port: &DiskService,
     keeps_seat: bool,
 ) -> Result<Infallible> {
-    // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
-    node::await_log(settings).await?;
     port.pass_others_to(Some(coordinator.service()));
     let site = node::site(settings)?;
     let settle = async || {
         let control = Control::connect(host).await?;
-        node::ensure_own_topics(settings, &control).await?;
+        node::ensure_own_logs(settings, &control).await?;
         site::settle(&site, &control).await.map_err(node::site_failure)
     };
     while let Err(error) = settle().await {

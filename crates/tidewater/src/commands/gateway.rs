@@ -30,7 +30,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, scorers: Scorers) -> Result<()> {
-    let mut stop = std::pin::pin!(stop_requested()?);
+    let stop = stop_requested()?;
     let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
     let config = config(
@@ -42,10 +42,6 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
     node::refuse_bypass(&settings)?;
 
-    tokio::select! {
-        outcome = node::await_log(&settings) => outcome?,
-        () = &mut stop => return Ok(()),
-    }
     let host = node::host(&settings, None)?;
     let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
     let gateway = Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers)).map_err(fatal)?;
@@ -55,7 +51,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let admission = Notify::new();
     let checking = async {
         let control = Control::connect(&host).await?;
-        node::ensure_own_topics(&settings, &control).await?;
+        node::ensure_own_logs(&settings, &control).await?;
         site::join(&node::site(&settings)?, &control).await.map_err(node::site_failure).map(|()| admission.notify_one())
     };
     tokio::select! {

@@ -161,7 +161,7 @@ impl Arguments {
         let seats =
             self.hosts[..self.seats()].iter().map(|it| Written::of(endpoint(it, self.port + COORDINATOR_OFFSET)));
         (cluster.name, cluster.coordinators) = (Some(self.name.clone()), Some(seats.try_collect()?));
-        (cluster.log, cluster.store) = (Some(Written::of("replicated")?), Some(self.store.clone()));
+        cluster.store = Some(self.store.clone());
         cluster.fewer_copies = (self.seats() < SEATS_FOR_THREE_COPIES).then_some(true);
         (cluster.zone, engine.window) = (self.zones.get(number).cloned(), self.window.clone());
         security.authority = file("authority.pem");

@@ -1,11 +1,11 @@
-//! `tidewater kafka`: a Kafka cluster on several machines, one node at a time, with the settings that `up` uses.
+//! `tidewater kafka`: starts Kafka's nodes, to try a feed on, or to convert the logs that an earlier release kept there.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use tidewater_command::fatal::fatal;
-use tidewater_kafka::{Error, Jars, Keeper, Mandate, Node, Voter, Watcher, zone_setting};
+use tidewater_kafka::{Jars, Node, Process, Voter};
 use tidewater_settings::Security;
 
 use crate::node::refuse_exposure;
@@ -21,27 +21,6 @@ pub enum Arguments {
     Jars,
     /// Run one controller or broker in the foreground
     Node(Box<NodeArguments>),
-    /// Beside each controller of a Kafka of your own: have a failed broker fenced at once. `node` does that by itself
-    Watch(WatchArguments),
-}
-
-#[derive(Debug, clap::Args)]
-pub struct WatchArguments {
-    /// The id of the controller that it runs beside
-    #[arg(long)]
-    id: i32,
-    /// All the controllers
-    #[arg(long, required = true, value_name = "ID@HOST:PORT,...", value_delimiter = ',')]
-    controllers: Vec<Voter>,
-    /// A folder of its own, for the files of the Java process that speaks to secured listeners
-    #[arg(long)]
-    dir: PathBuf,
-    /// A folder of Kafka's jars [default: fetched with Maven]
-    #[arg(long, value_name = "DIR")]
-    jars: Option<PathBuf>,
-    /// Kafka's settings for the listeners' names, TLS and logins, with one KEY=VALUE on each line
-    #[arg(long, value_name = "FILE")]
-    settings: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -61,8 +40,8 @@ pub struct NodeArguments {
     /// Its own disk
     #[arg(long)]
     dir: PathBuf,
-    /// Its zone. With five brokers in three zones, at most two in each, the logs survive the loss of any zone
-    #[arg(long, env = "TIDEWATER_ZONE", value_name = "NAME", value_parser = |name: &str| setting(&zone_setting(name)))]
+    /// Its zone, which Kafka calls a rack
+    #[arg(long, env = "TIDEWATER_ZONE", value_name = "NAME", value_parser = |name: &str| setting(&format!("broker.rack={name}")))]
     zone: Option<String>,
     /// The Kafka cluster's name
     #[arg(long, default_value = "tidewater")]
@@ -70,15 +49,9 @@ pub struct NodeArguments {
     /// A folder of Kafka's jars [default: fetched with Maven]
     #[arg(long, value_name = "DIR")]
     jars: Option<PathBuf>,
-    /// Format the disk if it is empty. The node then catches up before it leads or votes
+    /// Format the disk if it is empty. Give it only for a new cluster: Kafka may elect an empty disk, and erase the others
     #[arg(long)]
     new: bool,
-    /// Take over from the member with this id, whose disk is lost. A broker needs an id that has never been used
-    #[arg(long, value_name = "ID")]
-    replaces: Option<i32>,
-    /// When several disks are lost: trust this one without comparing it, though acknowledged records may be lost
-    #[arg(long)]
-    lead_anyway: bool,
     /// A file that overrides Kafka's settings, with one KEY=VALUE on each line. Passwords belong here
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
@@ -110,48 +83,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Jars => Jars::fetch().map(|jars| println!("{}", jars.folder().display())).map_err(Into::into),
         Arguments::Node(arguments) => run_node(*arguments).await,
-        Arguments::Watch(arguments) => watch(arguments).await,
     }
 }
 
-async fn watch(arguments: WatchArguments) -> Result<()> {
-    let WatchArguments { id, controllers, dir, jars, settings } = arguments;
-    let own = controllers.iter().find(|voter| voter.id == id).and_then(|voter| voter.address.rsplit_once(':'));
-    let (host, port) = own.ok_or_else(|| fatal(anyhow!("--id {id} is not among the --controllers")))?;
-    let controller = Node {
-        cluster: String::new(),
-        id,
-        host: host.into(),
-        port: port.parse()?,
-        folder: std::path::absolute(dir)?,
-        settings: settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default(),
-        controllers,
-    };
-    let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
-    let stop = stop_requested()?;
-    let _watcher = Watcher::start(controller, &jars);
-    tracing::info!("watching the brokers beside controller {id}");
-    stop.await;
-    Ok(())
-}
-
 async fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments {
-        id,
-        host,
-        port,
-        controllers,
-        dir,
-        zone,
-        cluster,
-        jars,
-        new,
-        replaces,
-        lead_anyway,
-        settings,
-        set,
-        insecure,
-    } = arguments;
+    let NodeArguments { id, host, port, controllers, dir, zone, cluster, jars, new, settings, set, insecure } =
+        arguments;
     let is_secret =
         |key: &&str| ["password", "jaas.config", "keystore.key", "secret"].iter().any(|it| key.ends_with(it));
     for key in set.iter().filter_map(|it| it.split('=').next()).filter(is_secret) {
@@ -160,9 +97,6 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
     let from_file = settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default();
     let settings = from_file.into_iter().chain(zone).chain(set).collect();
     let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings };
-    if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
-        bail!("a broker cannot replace itself; give it an --id that has never been used");
-    }
     for address in node.unguarded_addresses() {
         refuse_exposure(
             &Security { insecure, ..Security::default() },
@@ -172,23 +106,24 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
     }
     let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
     let mut stop = std::pin::pin!(stop_requested()?);
-    let mandate = Mandate { may_format: new, replaces, leads_anyway: lead_anyway, trusts_settings: false };
-    let keeper = Keeper::start(node, jars, mandate)?;
+    if new && !node.is_formatted() {
+        node.format(&jars, true)?;
+    }
+    let mut process = node.start(&jars).map_err(fatal)?;
+    tracing::info!("Kafka is starting on {}", node.address());
     while tokio::time::timeout(POLL_INTERVAL, &mut stop).await.is_err() {
-        match keeper.check() {
-            Err(error @ Error::Hopeless(_)) => return Err(fatal(error)),
-            outcome => outcome?,
+        if let Some(status) = process.ended()? {
+            bail!("Kafka ended ({status}); see kafka.log and stderr.log in {}", node.folder.display());
         }
     }
-    hand_over(&keeper).await
+    hand_over(&mut process).await
 }
 
 /// A broker that is killed stalls writes until the controllers miss it, which takes seconds.
-async fn hand_over(keeper: &Keeper) -> Result<()> {
-    tracing::info!("handing over to the other nodes");
-    keeper.ask_to_stop()?;
+async fn hand_over(process: &mut Process) -> Result<()> {
+    process.ask_to_stop()?;
     let began = Instant::now();
-    while !keeper.has_stopped() && began.elapsed() < HANDOVER_LIMIT {
+    while process.ended()?.is_none() && began.elapsed() < HANDOVER_LIMIT {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())

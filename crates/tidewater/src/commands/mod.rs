@@ -4,7 +4,7 @@ mod advance;
 mod bench;
 mod certificates;
 mod completions;
-mod convert;
+pub mod convert;
 mod coordinator;
 mod demo;
 mod evidence;
@@ -165,7 +165,7 @@ pub enum Command {
     Coordinator(Box<coordinator::Arguments>),
     /// Run a gateway, which serves the HTTP API
     Gateway(Box<gateway::Arguments>),
-    /// Run Kafka on several machines
+    /// Start Kafka, to try a feed on or to convert an old log from
     #[command(subcommand)]
     Kafka(kafka::Arguments),
     /// Make the certificates for TLS between nodes and on the gateways

@@ -9,8 +9,8 @@ use tidewater_backup::archive::{Archive, MODEL, SETTINGS, TIME};
 use tidewater_backup::restore::{ensure_unused, ensure_window, has_loaded, restore, settings_to_reuse};
 use tidewater_cluster::control::Control;
 use tidewater_protocol::control::ControlState;
-use tidewater_settings::{self as settings, Settings, Written};
-use tidewater_storage::{LogSpec, StoreSpec};
+use tidewater_settings::{self as settings, LogPlace, Settings, Written};
+use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -34,17 +34,17 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let settings = common.resolve(Settings::default())?;
     let backup = Archive::open(place.clone())?.read().await?;
     ensure_window(&backup, settings.engine.window.as_ref().map(|window| window.0))?;
-    let log = settings::required(&settings.cluster.log, "cluster", "log")?;
-    node::prepare(log, node::KAFKA_PATIENCE)?;
-    let control = node::connect_to_new_logs(&settings).await?;
-    let is_replicated = matches!(**log, LogSpec::Replicated(_));
-    ensure_unused(&control, &backup).await?;
-    // Seats that have unused logs are not the old cluster's, and without its seats that acknowledges nothing.
-    if !is_replicated {
-        ensure_old_cluster_is_stopped(&control, &settings).await?;
+    let is_in_folder = matches!(settings.cluster.log_place()?, LogPlace::Folder(_));
+    let logs = node::connect_to_new_logs(&settings).await?;
+    let control = &logs.control;
+    ensure_unused(control, &backup).await?;
+    // Coordinators that keep unused logs are not the old cluster's, and without its seats that acknowledges nothing.
+    if is_in_folder {
+        ensure_old_cluster_is_stopped(control, &settings).await?;
     }
     let earlier_epoch = control.read(ControlState::epoch_number);
-    let cluster = restore(&control, &backup, settings.gateway.past.as_ref()).await?;
+    let cluster = restore(control, &backup, settings.gateway.past.as_ref()).await?;
+    let control = logs.leave().await?;
 
     let old_settings = settings_to_reuse(&backup.get(SETTINGS).await?);
     println!("The backup is in the store, as cluster {cluster}. The old cluster had these settings:\n");
@@ -62,7 +62,7 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
              machines' date and run `tidewater advance now`."
         );
     }
-    if is_replicated {
+    if !is_in_folder {
         println!("Restart the coordinators without --log-only.");
     }
     if no_wait {
@@ -86,7 +86,7 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     Ok(())
 }
 
-/// An old gateway goes on acknowledging writes into the old logs for as long as the old coordinators anchor them. Before a
+/// An old gateway goes on acknowledging writes into the old logs for as long as an old coordinator keeps those. Before a
 /// restore has begun on unused logs, no coordinator can be the new cluster's.
 async fn ensure_old_cluster_is_stopped(control: &Control, settings: &Settings) -> Result<()> {
     if control.read(|state| state.restoration().is_some()) {

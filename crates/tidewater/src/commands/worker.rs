@@ -174,7 +174,7 @@ fn guard_stack() {
     }
 }
 
-/// A coordinator answers only once it has the logs, so this is also how a worker waits for Kafka.
+/// A coordinator answers only once it has the logs, so this is also how a worker waits for those.
 async fn say_what_it_waits_for(vitals: impl Fn() -> WorkerVitals) -> Infallible {
     loop {
         tokio::time::sleep(node::REMINDER_INTERVAL).await;

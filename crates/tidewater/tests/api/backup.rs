@@ -102,15 +102,20 @@ async fn a_download_of_the_log_outlasts_its_gateway() {
         imported: Some(Imported::Refuse),
         ..Batch::numbered(Source::new("a").unwrap(), number << 20, self_calls.clone())
     };
-    for position in 1..=RECORDS {
-        assert_eq!(client.write(&batch(position)).await.unwrap(), position);
+    let mut positions = Vec::new();
+    for number in 1..=RECORDS {
+        positions.push(client.write(&batch(number)).await.unwrap());
     }
-    await_position(&cluster, RECORDS).await;
+    let end = *positions.last().unwrap();
+    await_position(&cluster, end).await;
 
-    let mut log = client.log(RECORDS).await.unwrap();
-    for position in 1..=RECORDS {
-        assert!(log.next_record().await.unwrap().unwrap().0 == Record::Batch(batch(position)), "at {position}");
-        if position == 2 {
+    let mut log = client.log(end).await.unwrap();
+    for position in 1..=end {
+        // The log uses some positions for itself.
+        let number = (1..).zip(&positions).find_map(|(number, &at)| (at == position).then_some(number));
+        let expected = number.map_or(Record::Advance(0), |number| Record::Batch(batch(number)));
+        assert!(log.next_record().await.unwrap().unwrap().0 == expected, "at {position}");
+        if number == Some(2) {
             ["gateway-0", "gateway-1"].into_iter().for_each(|name| cluster.node(name).kill());
         }
     }

@@ -2,9 +2,10 @@
 
 use std::fmt::Write;
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::io::{BufRead, BufReader, Read};
+use std::net::{TcpListener, TcpStream};
 
-use tidewater_harness::{Ports, Process};
+use tidewater_model::export::{Decoder, frame_length};
 use tidewater_model::{BulkChunk, Record};
 
 use super::*;
@@ -153,25 +154,44 @@ async fn an_idle_cluster_builds_its_placement_once_migration_resumes() {
     run(&cluster, &["verify"]).unwrap();
 }
 
+/// Gives the URL of what passes for this gateway, but leaves the first update of each batch out of the log.
+fn without_the_first_call(url: &str) -> String {
+    let (gateway, listener) = (url.trim_start_matches("http://").to_owned(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let relay = move |mut client: TcpStream| -> std::io::Result<()> {
+        let mut request = BufReader::new(&client);
+        let head = Vec::from_iter(request.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        // In this version of HTTP an answer has no chunks, and ends with its connection.
+        let head = head.join("\r\n").replacen("HTTP/1.1", "HTTP/1.0", 1) + "\r\n\r\n";
+        let (mut gateway, mut answer) = (TcpStream::connect(&gateway)?, Vec::new());
+        std::io::copy(&mut head.as_bytes().chain(request.take(length.unwrap_or(0))), &mut gateway)?;
+        gateway.read_to_end(&mut answer)?;
+        if head.starts_with("GET /v1/log?") {
+            let mut log = Decoder::default();
+            log.feed(&answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4));
+            while let Some(mut entry) = log.entry().unwrap() {
+                if let Record::Batch(batch) = &mut entry.record {
+                    batch.updates.remove(0);
+                    entry.bytes = entry.record.encode();
+                }
+                answer.extend(frame_length(&entry.bytes).unwrap().iter().chain(&entry.bytes));
+            }
+        }
+        std::io::Write::write_all(&mut client, &answer)
+    };
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|client| drop(relay(client))));
+    url
+}
+
 #[tokio::test]
 async fn verify_fails_when_the_results_are_not_those_of_the_log() {
     let options = ["--workers", "3", "--programs", "fraud,cdlp:3,pagerank:4"];
-    let (cluster, other) = (start(&options).await, start(&["--workers", "1"]).await);
+    let cluster = start(&options).await;
     apply(&cluster, "a", &test_vector()).await;
-    apply(&other, "a", &test_vector()[1..]).await;
     assert_eq!(json(&cluster, &["verify"])["checked"], serde_json::json!(["fraud", "cdlp", "pagerank"]));
 
-    // A gateway that reads one cluster's workers and the other's updates, which lack one call.
-    let (logs, ports) = (cluster.dir().join("crossed"), Ports::reserve());
-    fs::create_dir(&logs).unwrap();
-    symlink(cluster.dir().join("data/log/control"), logs.join("control")).unwrap();
-    symlink(other.dir().join("data/log/updates"), logs.join("updates")).unwrap();
-    let address = format!("127.0.0.1:{}", ports.at(0));
-    let arguments = ["gateway", "--config", "tidewater.toml", "--log", "crossed", "--listen", &address];
-    let _gateway = Process::spawn(Command::new(BINARY).args(arguments).current_dir(cluster.dir()));
-    let url = format!("http://{address}");
-    Client::new([&url]).unwrap().with_patience(PATIENCE).status(Wanted::including(1)).await.unwrap();
-
+    let url = without_the_first_call(&cluster.gateways()[0]);
     let report = run(&cluster, &["verify", "--url", &url]).unwrap_err();
     for expected in ["WRONG", "edges (weight, time): 1 wrong; (1, 2)", "of fraud", "of pagerank", "ring list"] {
         assert!(report.contains(expected), "{expected} is not in {report}");

@@ -60,13 +60,9 @@ impl Kafka {
     fn start_with(session_timeout: &str) -> Self {
         let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), Folder::default());
         let settings = [
-            // The default of four replicas is left, so feeds have to make their topics with fewer.
-            "min.insync.replicas=1",
-            "offsets.topic.replication.factor=1",
-            "transaction.state.log.replication.factor=1",
-            "transaction.state.log.min.isr=1",
+            // There is only one broker, so feeds have to make their topics with fewer.
+            "default.replication.factor=4",
             "group.initial.rebalance.delay.ms=0",
-            "initial.broker.registration.timeout.ms=300000",
             session_timeout,
         ];
         let [address, guarded] = [1, 2].map(|offset| format!("127.0.0.1:{}", ports.at(offset)));

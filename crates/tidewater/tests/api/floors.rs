@@ -39,11 +39,8 @@ async fn a_read_with_no_floor_is_not_older_than_another_gateways_answer() {
 async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
     let cluster = start(&["--workers", "1"]).await;
     apply(&cluster, "a", &test_vector()).await;
-    // Nobody else is to notice that the log has gone.
     let others = [vec![cluster.node("worker-0")], cluster.coordinators()].concat();
     others.iter().for_each(tidewater_harness::Node::freeze);
-    let log = cluster.dir().join("data/log/control");
-    std::fs::rename(&log, log.with_extension("away")).unwrap();
 
     let document = get(&cluster, "/openapi.json").await.json();
     let mut refusals = Vec::new();

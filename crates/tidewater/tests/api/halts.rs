@@ -7,14 +7,16 @@ use std::time::{Duration, Instant};
 use tidewater_host::Log;
 use tidewater_model::hash::mix;
 use tidewater_model::{BulkChunk, ChunkPiece, Record};
-use tidewater_storage::{LogSpec, open_log};
+use tidewater_settings::Settings;
 
 use super::*;
 
 const OPTIONS: [&str; 2] = ["--workers", "2"];
 
 pub fn log(cluster: &Cluster, name: &str) -> Arc<dyn Log> {
-    open_log(&LogSpec::Folder(cluster.dir().join("data/log")), name, &tokio::runtime::Handle::current()).unwrap()
+    let settings = Settings::default().over_file(Some(&cluster.dir().join("tidewater.toml"))).unwrap();
+    let host = tidewater::open_host(&settings, None).unwrap();
+    if name == "control" { host.control } else { host.updates }
 }
 
 fn call(source: &str, src: u64) -> Record {

@@ -3,7 +3,6 @@
 use std::fs;
 
 use tidewater_client::Error;
-use tidewater_harness::Process;
 use tidewater_protocol::control::{ControlRecord, ControlState};
 
 use super::*;
@@ -21,7 +20,8 @@ async fn a_request_for_another_cluster_is_refused_at_once() {
     let flag = Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)]);
     let outcome = stranger.for_cluster(id).write(&flag).await;
     assert!(matches!(outcome, Err(Error::OtherCluster { expected, .. }) if expected == id), "{outcome:?}");
-    assert_eq!(stranger.for_cluster(id).anew().write(&flag).await.unwrap(), 1, "the refused write was logged");
+    stranger.for_cluster(id).anew().write(&flag).await.unwrap();
+    assert_eq!(written(&theirs).await, 1, "the refused write was logged");
 }
 
 /// The other cluster stands for one whose logs went back together with every witness.
@@ -42,21 +42,6 @@ async fn a_read_that_names_a_write_is_refused_if_the_log_has_another_in_its_plac
 }
 
 #[tokio::test]
-async fn a_cluster_of_another_name_is_refused_a_local_log() {
-    let mut cluster = start(&["--workers", "1"]).await;
-    assert!(cluster.supervisor().stop().success());
-    let settings = fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap();
-    let staging = cluster.dir().join("staging.toml");
-    fs::write(&staging, settings.replace("name = \"local-", "name = \"staging-")).unwrap();
-    for role in ["coordinator", "gateway"] {
-        let mut command = Command::new(BINARY);
-        command.args([role, "--listen", "127.0.0.1:0", "--config"]).arg(&staging).current_dir(cluster.dir());
-        let mut node = Process::spawn(&mut command);
-        assert!(!node.wait().success() && node.output().contains("Give it logs of its own"), "{}", node.output());
-    }
-}
-
-#[tokio::test]
 async fn logs_that_went_back_are_refused_until_the_store_and_the_workers_disks_go_back_too() {
     let options = ["--workers", "2"];
     let mut cluster = start(&options).await;
@@ -73,7 +58,7 @@ async fn logs_that_went_back_are_refused_until_the_store_and_the_workers_disks_g
     let disks = ["worker-0", "worker-1"].map(|name| cluster.node(name).dir);
     assert!(cluster.supervisor().stop().success());
 
-    copy("cold/log", "data/log");
+    (0..3).for_each(|seat| copy(&format!("cold/coordinator-{seat}/log"), &format!("data/coordinator-{seat}/log")));
     let mut refused = cluster.attempt(&options);
     assert!(!refused.wait().success() && refused.output().contains("rolled back"), "{}", refused.output());
 

@@ -98,6 +98,18 @@ async fn start_restored(old: &Cluster, backup: &str, options: &[&str]) -> Cluste
     start(&[options, &["--restore", old.dir().join(backup).to_str().unwrap()]].concat()).await
 }
 
+/// How many batches the log has.
+async fn written(cluster: &Cluster) -> usize {
+    let (client, mut batches) = (cluster.client(), 0);
+    let end = client.log_end().await.unwrap().position;
+    await_position(cluster, end).await;
+    let mut log = client.log(end).await.unwrap();
+    while let Some(entry) = log.next_entry().await.unwrap() {
+        batches += usize::from(matches!(entry.record, tidewater_model::Record::Batch(_)));
+    }
+    batches
+}
+
 async fn await_position(cluster: &Cluster, position: Position) {
     for url in cluster.gateways() {
         Client::new([url]).unwrap().with_patience(PATIENCE).status(Wanted::including(position)).await.unwrap();

@@ -296,17 +296,19 @@ async fn marks_are_bounded_without_a_limit_too() {
 /// Retires all but the first of the second replica's workers at once, and waits until that one is in step alone.
 async fn shrink_to_one(cluster: &Cluster, workers: usize) {
     await_in_step(cluster, [true, true]).await;
-    // With the coordinators held up, all the orders count as one.
-    let coordinators = cluster.coordinators();
-    coordinators.iter().for_each(|node| node.freeze());
+    // With the active coordinator held up, all the orders count as one.
+    let term = |node: &tidewater_harness::Node| {
+        cluster.log(&node.name).rsplit_once("active coordinator term=")?.1.lines().next()?.parse::<u64>().ok()
+    };
+    let active = cluster.coordinators().into_iter().max_by_key(term).unwrap();
+    active.freeze();
     let (client, names) =
         (cluster.client(), Vec::from_iter((workers + 1..2 * workers).map(|it| format!("worker-{it}"))));
     let ordering = futures::future::try_join_all(names.iter().map(|name| client.retire(name, true)));
-    // An order is logged at once, and acknowledged only when the coordinators have anchored it.
     let thawing = async {
         let retired = async || get(cluster, "/v1/status").await.json()["orders"]["retired"].as_array().unwrap().len();
         eventually("every order is logged", async || retired().await == names.len()).await;
-        coordinators.iter().for_each(|node| node.thaw());
+        active.thaw();
     };
     tokio::join!(ordering, thawing).0.unwrap();
     let is_alone = async || {

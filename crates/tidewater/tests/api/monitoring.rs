@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use regex::Regex;
 use rustix::fs::{CWD, RenameFlags};
 use tidewater_client::{AlertEvent, State};
-use tidewater_host::Log;
-use tokio::runtime::Handle;
 
 use super::*;
 
@@ -65,27 +63,27 @@ async fn every_metric_that_is_named_is_served() {
 
 #[tokio::test]
 async fn every_report_says_that_results_have_stopped_though_no_coordinator_does() {
-    let cluster = start(&["--workers", "2"]).await;
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "[coordinator]\nfailure_timeout = '1h'").unwrap();
+    let cluster = start(&["--workers", "2", "--config", settings.path().to_str().unwrap()]).await;
     await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
 
-    let frozen = [cluster.coordinators(), vec![cluster.node("worker-1")]].concat();
-    frozen.iter().for_each(|node| node.freeze());
+    let frozen = cluster.node("worker-1");
+    frozen.freeze();
     await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
-    // No gateway takes a write without witnesses, so this stands for one that was on its way.
-    let log = tidewater_storage::FolderLog::open(&cluster.dir().join("data/log/updates"), &Handle::current()).unwrap();
-    let batch = Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)]);
-    log.append(tidewater_model::Record::Batch(batch).encode()).await.unwrap();
+    let position =
+        cluster.client().write(&Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)])).await.unwrap();
     await_metric(&cluster, "tidewater_behind_seconds", |behind| behind > 1.0).await;
     let (ready, words) = (get(&cluster, "/readyz").await, "worker-1 does not answer");
     assert!(ready.status == 200 && ready.text().starts_with("degraded"), "{}", ready.text());
     get(&cluster, "/readyz?strict=true").await.assert_refused(503, words);
     get(&cluster, "/v1/alerts?threshold=900").await.assert_refused(503, words);
-    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=0").await.assert_refused(503, words);
+    get(&cluster, &format!("/v1/status?min_cutoff={position}&wait_ms=0")).await.assert_refused(503, words);
     assert_eq!(get(&cluster, "/v1/status").await.json()["health"]["state"], "degraded");
     assert!(run(&cluster, &["status"]).unwrap().contains("DEGRADED"));
 
-    frozen.iter().for_each(|node| node.thaw());
-    await_position(&cluster, 1).await;
+    frozen.thaw();
+    await_position(&cluster, position).await;
     await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
 }
 
@@ -108,10 +106,8 @@ async fn a_crash_loop_shows_in_the_status_and_a_feed_is_delayed_only_while_resul
         assert!(matches!(event, AlertEvent::Progress { .. }), "{event:?}");
     }
 
-    // With a file in place of its folder, the update log does not answer.
-    let updates = cluster.dir().join("data/log/updates");
-    fs::rename(&updates, cluster.dir().join("aside")).unwrap();
-    fs::write(&updates, "").unwrap();
+    // Without most of its seats, the log does not answer.
+    cluster.coordinators()[..2].iter().for_each(tidewater_harness::Node::freeze);
     await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
     let mut feed = client.alerts(900, status.superstep);
     assert!(matches!(feed.next().await.unwrap(), AlertEvent::Progress { .. }));

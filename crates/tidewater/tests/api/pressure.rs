@@ -8,7 +8,6 @@ use tidewater_client::CHUNK_ROWS_MAX;
 use tidewater_harness::Node;
 use tidewater_model::BulkChunk;
 use tidewater_protocol::control::{ControlRecord, Halt};
-use tidewater_storage::{LogSpec, open_log};
 
 use super::*;
 
@@ -55,9 +54,9 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
     // No superstep completes meanwhile, as in an import that outruns them.
     let workers = ["worker-0", "worker-1"].map(|name| cluster.node(name));
     workers.iter().for_each(Node::freeze);
-    let mut taken = 0;
-    while log_chunk(taken).await.is_ok() {
-        taken += 1;
+    let (mut taken, mut last) = (0, 0);
+    while let Ok(position) = log_chunk(taken).await {
+        (taken, last) = (taken + 1, position);
         // Each row may be a new edge, of over 200 bytes.
         assert!(taken <= 5, "the workers cannot hold what was acknowledged");
     }
@@ -67,15 +66,14 @@ async fn gateways_together_take_no_more_of_an_import_than_the_workers_have_room_
     }
 
     workers.iter().for_each(Node::thaw);
-    await_position(&cluster, taken).await;
-    assert_eq!(log_chunk(taken).await.unwrap(), taken + 1);
+    await_position(&cluster, last).await;
+    assert_eq!(log_chunk(taken).await.unwrap(), last + 1);
 }
 
 #[tokio::test]
 async fn a_halted_cluster_says_why() {
     let cluster = start(&["--workers", "1"]).await;
-    let logs = LogSpec::Folder(cluster.dir().join("data/log"));
-    let control = open_log(&logs, "control", &tokio::runtime::Handle::current()).unwrap();
+    let control = halts::log(&cluster, "control");
     loop {
         let status = get(&cluster, "/v1/status").await.json();
         if status["halted"] == "the log has changed" {
@@ -88,7 +86,7 @@ async fn a_halted_cluster_says_why() {
         control.append(halt.encode()).await.unwrap();
     }
     post_rows(&cluster, "a,1,flag,1,,,").await.assert_refused(503, "halted: the log has changed");
-    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=0").await.assert_refused(503, "halted: the log has changed");
+    get(&cluster, "/v1/status?min_cutoff=1000000&wait_ms=0").await.assert_refused(503, "halted: the log has changed");
     get(&cluster, "/readyz").await.assert_refused(503, "halted");
 }
 
@@ -118,8 +116,8 @@ async fn slow_and_huge_requests_starve_nobody_and_are_dropped() {
     let sent = std::iter::repeat_with(|| endless.write_all(&[b'1'; 1 << 20])).take(1000).take_while(Result::is_ok);
     assert!(sent.count() < 100, "the gateway went on reading a body that is far too large");
 
-    assert_eq!(post_rows(&cluster, "a,1,insert,1,2,1,0").await.status, 200);
-    assert_eq!(get(&cluster, "/v1/subscribers/1?min_cutoff=1&wait_ms=180000").await.status, 200);
+    let position = &post_rows(&cluster, "a,1,insert,1,2,1,0").await.json()["position"];
+    assert_eq!(get(&cluster, &format!("/v1/subscribers/1?min_cutoff={position}&wait_ms=180000")).await.status, 200);
     assert_eq!(get(&cluster, "/v1/export/edges").await.status, 200);
 
     assert!(slow_bodies.iter_mut().all(|stream| status_line(stream) == "HTTP/1.1 408"));

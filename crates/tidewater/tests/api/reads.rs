@@ -94,14 +94,14 @@ async fn a_pin_holds_one_superstep_while_later_ones_go_on() {
     apply(&cluster, "before", &test_vector()).await;
     let pinned = post(&cluster, "/v1/pins", "", "").await.json();
     let pin = pinned["pin"].as_str().unwrap();
-    apply(&cluster, "after", &[insert(20, 21, 1, 0), Change::Unflag(1), Change::Unflag(9)]).await;
+    let after = apply(&cluster, "after", &[insert(20, 21, 1, 0), Change::Unflag(1), Change::Unflag(9)]).await;
 
     for (table, rows) in [("subscribers", 8), ("owners", 8), ("edges", 10), ("rings", 2), ("flags", 3)] {
         let reply = get(&cluster, &format!("/v1/export/{table}?pin={pin}")).await;
         assert_eq!(pinned["superstep"], reply.number("tidewater-superstep"));
         assert_eq!(reply.text().lines().count(), 1 + rows, "{table}");
     }
-    get(&cluster, &format!("/v1/export/edges?pin={pin}&min_cutoff=2")).await.assert_refused(400, "older");
+    get(&cluster, &format!("/v1/export/edges?pin={pin}&min_cutoff={after}")).await.assert_refused(400, "older");
     assert_eq!(Reply::to(request(&cluster, Method::DELETE, &format!("/v1/pins/{pin}"))).await.status, 204);
     get(&cluster, &format!("/v1/export/edges?pin={pin}")).await.assert_refused(410, "lapsed");
 }
@@ -141,13 +141,14 @@ async fn a_client_refuses_an_answer_from_before_one_that_it_has_had() {
         cluster.resume(&["--workers", "1"]);
         await_position(cluster, 0).await;
     }
+    let mut last = 0;
     for number in 0..20 {
-        apply(&ahead, &format!("source-{number}"), &[Change::Flag(number)]).await;
+        last = apply(&ahead, &format!("source-{number}"), &[Change::Flag(number)]).await;
     }
     let client = Client::new([&ahead.gateways()[0], &behind.gateways()[0]]).unwrap();
     for id in [1, 99, 1, 1] {
         let answer = client.subscriber(id, Wanted { wait_ms: 0, ..Wanted::LATEST }).await.unwrap();
-        assert_eq!((answer.cutoff, answer.value.is_some()), (20, id == 1));
+        assert_eq!((answer.cutoff, answer.value.is_some()), (last, id == 1));
     }
 }
 

@@ -199,8 +199,11 @@ async fn a_restored_cluster_that_has_lost_its_control_log_and_its_store_does_not
     let mut new = start_restored(&old, "backup", &["--workers", "1"]).await;
     apply(&new, "later", &[insert(30, 31, 1, 60)]).await;
     new.supervisor().stop();
-    for lost in ["data/log/control", "data/store"] {
-        fs::remove_dir_all(new.dir().join(lost)).unwrap();
+    fs::remove_dir_all(new.dir().join("data/store")).unwrap();
+    for seat in 0..3 {
+        let files = fs::read_dir(new.dir().join(format!("data/coordinator-{seat}/log"))).unwrap().flatten();
+        let of_control = files.filter(|file| file.file_name().to_string_lossy().starts_with("control"));
+        of_control.for_each(|file| fs::remove_file(file.path()).unwrap());
     }
     assert_refused(&mut new, &["--workers", "1"], "lacks all that its backup held");
 }
@@ -231,29 +234,45 @@ async fn an_interrupted_restore_starts_nothing_and_can_be_repeated_whatever_has_
 
 #[tokio::test]
 async fn a_restore_for_separate_machines_succeeds_only_once_the_workers_have_found_it() {
-    let (old, mut new) = tokio::join!(backed_up(), blank());
-    let options = ["--workers", "2", "--window", "100s"];
-    let restore = |new: &Cluster, store: &str| {
-        let mut command = Command::new(BINARY);
-        command.arg("restore").arg(old.dir().join("backup")).args(["--log", "data/log", "--store", store]);
-        let process = Process::spawn(command.current_dir(new.dir()));
+    let (old, new) = tokio::join!(backed_up(), blank());
+    let file = new.dir().join("tidewater.toml");
+    let settings = fs::read_to_string(&file).unwrap().replace("log = \"replicated\"", "log = \"shared\"");
+    fs::write(&file, &settings).unwrap();
+    let start = |arguments: &str| {
+        Process::spawn(
+            Command::new(BINARY).args(arguments.split(' ')).arg("--config").arg(&file).current_dir(new.dir()),
+        )
+    };
+    let restore = |store: &str| {
+        let process = start(&format!("restore {} --store={store}", old.dir().join("backup").display()));
         wait_for("the store to be filled", || process.output().contains("Start the nodes").then_some(()));
         process
     };
-    let mut mistaken = restore(&new, "bare-mount-point");
-    new.resume(&options);
+    let start_nodes = || {
+        let listed = &settings.parse::<toml::Table>().unwrap()["cluster"]["coordinators"];
+        let coordinator =
+            |it: &toml::Value| format!("coordinator --workers=2 --window=100s --listen={}", it.as_str().unwrap());
+        let workers = (0..2).map(|number| format!("worker --name=worker-{number} --dir=nodes/worker-{number}"));
+        let gateways = new
+            .gateways()
+            .iter()
+            .map(|url| format!("gateway --listen={0} --audit={0}", url.trim_start_matches("http://")));
+        Vec::from_iter(
+            listed.as_array().unwrap().iter().map(coordinator).chain(workers).chain(gateways).map(|it| start(&it)),
+        )
+    };
+    let (mut mistaken, nodes) = (restore("bare-mount-point"), start_nodes());
     assert!(!mistaken.wait().success() && mistaken.output().contains("another store"), "{}", mistaken.output());
-    new.supervisor().stop();
+    drop(nodes);
 
-    let mut again = restore(&new, "data/store");
-    new.resume(&options);
+    let (mut again, _nodes) = (restore("data/store"), start_nodes());
     assert!(again.wait().success(), "{}", again.output());
     assert_restored(&new, &old).await;
 }
 
-/// The old cluster has a real Kafka and the new one has a real S3 store, and then the other way round.
+/// The old cluster has five seats and the new one has a real S3 store, and then the other way round.
 #[tokio::test]
-async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_either_log() {
+async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_three_seats_and_five() {
     let (ports, disk) = (Ports::reserve_for_seaweed(), tempfile::tempdir().unwrap());
     let _server = Process::spawn(&mut weed_server(disk.path(), ports.at(0)));
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
@@ -263,7 +282,7 @@ async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_eithe
     let [backup, store, second] = ["backup", "store", "second"]
         .map(|prefix| format!("s3://tide/{prefix}?endpoints=http://127.0.0.1:{}", ports.at(6)));
 
-    let old = start(&["--workers=2", "--log=kafka", "--trim-after=10ms", "--checkpoint-interval=20ms"]).await;
+    let old = start(&["--workers=2", "--coordinators=5", "--trim-after=10ms", "--checkpoint-interval=20ms"]).await;
     let client = old.client();
     let batch = |number: u64| {
         let calls = (0..50).map(|row| insert(number % 7, 100 + row, 1, 60));
@@ -275,8 +294,17 @@ async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_eithe
         sent += 1;
         sent
     };
-    eventually("the log to be trimmed", async || send().await > 0 && get(&old, "/v1/log?cutoff=1").await.status == 410)
-        .await;
+    // A seat drops whole files, which these fill.
+    let (self_calls, mut padded) = (vec![insert(u64::MAX, u64::MAX, 1, 60); BATCH_UPDATES_MAX], 0);
+    eventually("the log to be trimmed", async || {
+        padded += 1;
+        client
+            .write(&Batch::numbered(Source::new("padding").unwrap(), padded << 20, self_calls.clone()))
+            .await
+            .unwrap();
+        send().await > 0 && get(&old, "/v1/log?cutoff=1").await.status == 410
+    })
+    .await;
     let acknowledged = send().await;
     let mut command = Command::new(BINARY);
     let mut backing_up =
@@ -285,20 +313,12 @@ async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_eithe
     assert!(backing_up.wait().success(), "{}", backing_up.output());
     assert!(run(&old, &["verify"]).unwrap().contains("taken on trust"));
     let expected = edges(&old).await;
-    let settings = fs::read_to_string(old.dir().join("tidewater.toml")).unwrap();
-    let topics = settings.split('"').find(|value| value.starts_with("kafka://")).unwrap();
-    assert_refused(&mut blank().await, &["--log", topics], "belong to the cluster called");
-    let namesake = old.dir().join("namesake.toml");
-    let name = settings.lines().find(|line| line.starts_with("name =")).unwrap();
-    fs::write(&namesake, format!("[cluster]\n{name}")).unwrap();
-    let options = ["--log", topics, "--store", &store, "--config", namesake.to_str().unwrap()];
-    assert_refused(&mut blank().await, &options, "belong to the cluster called");
     drop(old);
 
-    let local = start(&["--workers=3", "--restore", &backup, "--store", &store]).await;
-    run(&local, &["backup", "--out", &second]).unwrap();
-    let kafka = start(&["--workers=1", "--replicas=2", "--log=kafka", "--restore", &second]).await;
-    for new in [local, kafka] {
+    let three = start(&["--workers=3", "--restore", &backup, "--store", &store]).await;
+    run(&three, &["backup", "--out", &second]).unwrap();
+    let five = start(&["--workers=1", "--replicas=2", "--coordinators=5", "--restore", &second]).await;
+    for new in [three, five] {
         assert!(edges(&new).await.iter().map(|edge| edge[2]).sum::<u64>() >= 50 * acknowledged);
         let client = new.client();
         let batches = Vec::from_iter((0..sent).map(batch));

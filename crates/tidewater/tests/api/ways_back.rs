@@ -146,19 +146,3 @@ async fn a_rebuild_does_not_take_an_empty_store_for_the_clusters() {
     resume(&mut cluster, &ONE_WORKER).await;
     assert_eq!(edges(&cluster).await, expected, "the refusal has changed nothing");
 }
-
-#[tokio::test]
-async fn a_kafka_that_has_lost_its_brokers_disks_is_replaced_after_a_rebuild_and_only_then() {
-    let options = ["--workers=1", "--log=kafka"];
-    let mut cluster = start(&options).await;
-    apply(&cluster, "a", &test_vector()).await;
-    let (expected, nodes) = (edges(&cluster).await, cluster.nodes());
-    cluster.supervisor().stop();
-    nodes.iter().filter(|node| node.name.starts_with("broker")).for_each(|it| fs::remove_dir_all(&it.dir).unwrap());
-    let mut refused = cluster.attempt(&options);
-    assert!(!refused.wait().success() && refused.output().contains("empty or old"), "{}", refused.output());
-
-    run(&cluster, &["rebuild", "--dir", "."]).unwrap();
-    resume(&mut cluster, &options).await;
-    assert_eq!(edges(&cluster).await, expected);
-}

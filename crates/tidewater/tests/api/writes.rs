@@ -33,7 +33,10 @@ async fn a_refused_batch_changes_nothing_and_an_awkward_one_applies_exactly() {
     ]});
     let first = post(&cluster, "/v1/updates", "application/json", updates.to_string()).await.json();
     let again = post(&cluster, "/v1/updates", "application/json", updates.to_string()).await.json();
-    assert_eq!((first, again), (json!({"position": 1, "repeats": 1}), json!({"position": 2, "repeats": 6})));
+    let position = first["position"].as_u64().unwrap();
+    assert_eq!(first, json!({"position": position, "repeats": 1}));
+    assert_eq!(again, json!({"position": position + 1, "repeats": 6}));
+    assert_eq!(written(&cluster).await, 2, "a refused batch was logged");
     assert_eq!(edges(&cluster).await, [[0, u64::MAX, u32::MAX.into(), 56], [3, 4, 1, 50]]);
 }
 

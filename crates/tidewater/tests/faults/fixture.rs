@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 use tidewater_checker::{Check, Plan, Progress, Recorder, Verdict};
-use tidewater_harness::{Cluster, Node, is_log_replicated, wait_for};
+use tidewater_harness::{Cluster, Node, wait_for};
 
 use crate::BINARY;
 use crate::site::CoreShare;
@@ -126,7 +126,7 @@ impl Drop for HistoryFile {
     }
 }
 
-/// `tidewater up --log kafka`, and its clients.
+/// `tidewater up --coordinators 5`, and its clients.
 pub struct Fixture {
     clients: Clients,
     pub cluster: Cluster,
@@ -143,7 +143,7 @@ impl Fixture {
     /// Starts the load that `prepare` gives, and waits for nothing.
     pub fn start_with(options: &[&str], prepare: impl FnOnce(&mut Cluster) -> Plan) -> Self {
         let cores = CoreShare::take();
-        let mut cluster = Cluster::start(BINARY, &on_kafka(options));
+        let mut cluster = Cluster::start(BINARY, &on_five_seats(options));
         Self { clients: Clients::start(prepare(&mut cluster)), cluster, _cores: cores }
     }
 
@@ -152,14 +152,9 @@ impl Fixture {
         self.cluster.node(name)
     }
 
-    /// The names of the nodes that have a role. On the replicated log, coordinators stand for Kafka's nodes: the first
-    /// for the first broker, and the last for the first controller.
+    /// The names of the nodes that have a role.
     pub fn named(&self, role: &str) -> Vec<String> {
-        match role {
-            "broker" if is_log_replicated() => self.named("coordinator"),
-            "controller" if is_log_replicated() => self.named("coordinator").into_iter().rev().take(3).collect(),
-            _ => self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect(),
-        }
+        self.cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.name).collect()
     }
 
     /// Ends a node in some way, and waits for its next process.
@@ -172,7 +167,7 @@ impl Fixture {
     /// Kills every process at once, and starts them again.
     pub fn crash(&mut self, options: &[&str]) {
         self.cluster.crash();
-        self.cluster.resume(&on_kafka(options));
+        self.cluster.resume(&on_five_seats(options));
     }
 
     /// Runs one of an operator's commands.
@@ -199,10 +194,10 @@ impl Deref for Fixture {
     }
 }
 
-/// Unless these options choose a log.
-pub fn on_kafka<'a>(options: &[&'a str]) -> Vec<&'a str> {
-    let has_chosen = options.iter().any(|option| option.starts_with("--log="));
-    [if has_chosen { &[][..] } else { &["--log=kafka"] }, options].concat()
+/// Unless these options choose a number.
+pub fn on_five_seats<'a>(options: &[&'a str]) -> Vec<&'a str> {
+    let has_chosen = options.iter().any(|option| option.starts_with("--coordinators="));
+    [if has_chosen { &[][..] } else { &["--coordinators=5"] }, options].concat()
 }
 
 pub fn agent() -> ureq::Agent {

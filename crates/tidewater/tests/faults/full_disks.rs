@@ -1,4 +1,4 @@
-//! Disks fill up: the workers', the store's, a coordinator's, Kafka's, and the one that every node prints to.
+//! Disks fill up: the workers', the store's, the coordinators', and the one that every node prints to.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -13,22 +13,22 @@ use tidewater_storage::{StoreSpec, open_cache, open_store};
 use tokio::runtime::Runtime;
 
 use crate::BINARY;
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get, on_kafka};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get, on_five_seats};
 use crate::site::{copy_folder, in_namespaces, shell};
 
 const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
 
 #[test]
-fn workers_the_store_and_a_broker_run_out_of_disk() {
+fn workers_the_store_and_a_coordinator_run_out_of_disk() {
     in_namespaces(|| {
         let mut disks = Vec::new();
         let fixture = Fixture::start_with(&OPTIONS, |cluster| {
             let mut nodes = cluster.nodes();
-            nodes.retain(|node| ["worker", "broker"].contains(&&*node.role));
+            nodes.retain(|node| ["worker", "coordinator"].contains(&&*node.role));
             cluster.supervisor().stop();
             disks.extend(nodes.into_iter().map(|node| (node.role, SmallDisk::under(&node.dir))));
             disks.push(("store".into(), SmallDisk::under(&cluster.dir().join("data/store"))));
-            cluster.resume(&on_kafka(&OPTIONS));
+            cluster.resume(&on_five_seats(&OPTIONS));
             Plan::new(cluster.gateways())
         });
         fixture.carry_on("the start");
@@ -45,19 +45,18 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
         fixture.end(&fixture.workers()[0], Node::kill);
         fixture.carry_on("freeing them");
 
-        // One of any two brokers has a replica of the updates.
-        for broker in of("broker").take(2) {
-            broker.fill();
+        for coordinator in of("coordinator").take(2) {
+            coordinator.fill();
             fixture.endure(400);
-            fixture.carry_on("filling a broker's disk");
-            broker.free();
+            fixture.carry_on("filling a coordinator's disk");
+            coordinator.free();
         }
         fixture.assert_promises_held();
     });
 }
 
 /// Fills one disk of a role, which stops nothing, and then all of them for longer than any node's patience or retries last.
-fn outlast_full_disks(role: &str) {
+fn outlast_full_disks(role: &str, meanwhile: fn(&Fixture)) {
     let mut disks = Vec::new();
     let options = ["--workers=2", WINDOW, ALWAYS_CHECKPOINTING];
     let fixture = Fixture::start_with(&options, |cluster| {
@@ -65,7 +64,7 @@ fn outlast_full_disks(role: &str) {
         let folders = Vec::from_iter(own.chain((role == "store").then(|| cluster.dir().join("data/store"))));
         cluster.supervisor().stop();
         disks.extend(folders.iter().map(|folder| SmallDisk::under(folder)));
-        cluster.resume(&on_kafka(&options));
+        cluster.resume(&on_five_seats(&options));
         Plan::new(cluster.gateways())
     });
     fixture.carry_on("the start");
@@ -73,10 +72,7 @@ fn outlast_full_disks(role: &str) {
     fixture.endure(200);
     fixture.carry_on("filling one disk");
     disks[1..].iter().for_each(SmallDisk::fill);
-    if role == "controller" {
-        // Idle controllers write too little to meet the end of their disks.
-        fixture.named("broker").iter().for_each(|name| fixture.node(name).kill());
-    }
+    meanwhile(&fixture);
     std::thread::sleep(Duration::from_secs(65));
     disks.iter().for_each(SmallDisk::free);
     fixture.carry_on("freeing the disks");
@@ -88,22 +84,19 @@ fn outlast_full_disks(role: &str) {
 
 #[test]
 fn coordinators_outlast_a_minute_of_full_disks() {
-    in_namespaces(|| outlast_full_disks("coordinator"));
+    in_namespaces(|| outlast_full_disks("coordinator", |_| {}));
 }
 
 #[test]
-fn brokers_outlast_a_minute_of_full_disks() {
-    in_namespaces(|| outlast_full_disks("broker"));
-}
-
-#[test]
-fn controllers_outlast_a_minute_of_full_disks() {
-    in_namespaces(|| outlast_full_disks("controller"));
+fn coordinators_that_restart_meanwhile_outlast_a_minute_of_full_disks() {
+    in_namespaces(|| {
+        outlast_full_disks("coordinator", |fixture| fixture.cluster.coordinators().iter().for_each(Node::kill))
+    });
 }
 
 #[test]
 fn the_store_outlasts_a_minute_of_a_full_disk() {
-    in_namespaces(|| outlast_full_disks("store"));
+    in_namespaces(|| outlast_full_disks("store", |_| {}));
 }
 
 #[test]
@@ -113,7 +106,7 @@ fn nodes_go_on_when_they_cannot_print() {
         let fixture = Fixture::start_with(&OPTIONS, |cluster| {
             cluster.supervisor().stop();
             disks.extend(["logs", "data/store"].map(|folder| SmallDisk::under(&cluster.dir().join(folder))));
-            cluster.resume(&on_kafka(&OPTIONS));
+            cluster.resume(&on_five_seats(&OPTIONS));
             Plan::new(cluster.gateways())
         });
         fixture.carry_on("the start");
@@ -188,7 +181,7 @@ fn an_idle_gateway_knows_when_the_logs_disk_is_full() {
     in_namespaces(|| {
         let mut cluster = Cluster::start(BINARY, &["--workers=1"]);
         cluster.supervisor().stop();
-        let disk = SmallDisk::under(&cluster.dir().join("data/log"));
+        let disk = SmallDisk::under(&cluster.dir().join("data"));
         cluster.resume(&["--workers=1"]);
         let url = format!("{}/v1/status?min_superstep=0", cluster.gateways()[0]);
         let is_well = || Some(["running", "unstable"].contains(&get(&url).ok()?["health"]["state"].as_str()?));

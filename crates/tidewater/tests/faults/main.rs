@@ -1,4 +1,4 @@
-//! Real processes on real Kafka are harmed under load, and the checker judges what their clients sent and got.
+//! Real processes are harmed under load, and the checker judges what their clients sent and got.
 //!
 //! Each test is a list of harms. After most, it waits until the cluster has carried on, and at the end it asks for the
 //! verdict. docs/testing.md says how to run them.
@@ -10,7 +10,6 @@ mod disks;
 mod falsified;
 mod fixture;
 mod full_disks;
-mod kafka;
 mod lanes;
 mod nodes;
 mod overload;

@@ -1,5 +1,6 @@
 //! Tidewater's own nodes are killed, frozen, wiped and given old disks.
 
+use rustix::process::{Signal, kill_process};
 use tidewater_checker::Plan;
 use tidewater_harness::{Cluster, Node, wait_for};
 
@@ -9,24 +10,24 @@ use crate::site::copy_folder;
 
 /// Gateways write the update log and the leader the control log. Each stays frozen until the others have carried on.
 #[test]
-fn nodes_freeze_while_they_hold_the_lock_of_the_local_log() {
-    freeze_with_the_lock("--replicas=1");
+fn nodes_freeze_while_they_append() {
+    freeze_the_writers("--replicas=1");
 }
 
-/// With one replica a frozen leader is replaced. With two, the other's leader must get past its lock meanwhile.
+/// With one replica a frozen leader is replaced. With two, the other's leader must go on meanwhile.
 #[test]
-fn nodes_of_two_replicas_freeze_while_they_hold_the_lock_of_the_local_log() {
-    freeze_with_the_lock("--replicas=2");
+fn nodes_of_two_replicas_freeze_while_they_append() {
+    freeze_the_writers("--replicas=2");
 }
 
-fn freeze_with_the_lock(replicas: &str) {
+fn freeze_the_writers(replicas: &str) {
     let cluster = Cluster::start(BINARY, &["--workers=2", replicas, WINDOW]);
     let clients = Clients::start(Plan::new(cluster.gateways()));
     clients.carry_on("the start");
     let leader = clients.await_workers(2).remove(0);
     for name in ["gateway-0", "gateway-1", &leader] {
         let node = cluster.node(name);
-        node.freeze_with_log_lock();
+        node.freeze();
         clients.carry_on_somewhere(&format!("freezing {name}"));
         node.thaw();
         clients.carry_on(&format!("thawing {name}"));
@@ -73,7 +74,7 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
 #[test]
 fn stale_coordinators_leads_and_gateways_thaw() {
     let fixture = Fixture::start(&["--workers=3", "--spares=1", ALWAYS_CHECKPOINTING]);
-    // One of the three was in charge when it froze. It wakes beside the leader that it chose, epochs later.
+    // One of them was in charge when it froze. It wakes beside the leader that it chose, epochs later.
     for coordinator in fixture.named("coordinator") {
         let stale = [fixture.node(&coordinator), fixture.node(&fixture.workers()[0])];
         stale.iter().for_each(Node::freeze);
@@ -106,25 +107,19 @@ fn stale_coordinators_leads_and_gateways_thaw() {
     fixture.assert_promises_held();
 }
 
+const LOSSES: [(usize, bool); 5] = [(0, true), (1, true), (2, true), (0, false), (1, false)];
+
+/// With no coordinator there is no log and no new epoch, so the answers can only come from the surviving copies.
 #[test]
-fn scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery() {
+fn scores_and_rings_are_served_without_any_one_worker_and_with_no_coordinator() {
     let fixture = Fixture::start(&["--workers=3"]);
     let coordinators = fixture.cluster.coordinators();
-    for (rank, is_killed) in [(0, true), (1, true), (2, true), (0, false), (1, false)] {
+    for (rank, is_killed) in LOSSES {
         let lost = fixture.node(&fixture.await_workers(3)[rank]);
         fixture.carry_on("all workers are back");
-        // With no coordinator there is no new epoch, so the answers can only come from the surviving copies.
+        let floor = status(&fixture)["superstep"].clone();
         coordinators.iter().for_each(Node::freeze);
-        if is_killed {
-            lost.kill()
-        } else {
-            lost.freeze()
-        }
-        for url in fixture.cluster.gateways() {
-            for path in (0..30).map(|id| format!("subscribers/{id}")).chain(["rings".into()]) {
-                wait_for(&format!("{url}/v1/{path} without {}", lost.name), || get(&format!("{url}/v1/{path}")).ok());
-            }
-        }
+        read_without(&fixture, &lost, is_killed, &format!("?min_superstep={floor}"));
         coordinators.iter().for_each(Node::thaw);
         if !is_killed {
             lost.thaw();
@@ -132,4 +127,47 @@ fn scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery() {
         fixture.carry_on(&format!("losing {}", lost.name));
     }
     fixture.assert_promises_held();
+}
+
+/// Reads without a floor need the log. So here the coordinators run, and are too patient to replace anybody.
+#[test]
+fn scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery() {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&settings, "[coordinator]\nfailure_timeout = '1h'").unwrap();
+    let mut fixture = Fixture::start(&["--workers=3", "--config", settings.path().to_str().unwrap()]);
+    let supervisor = fixture.cluster.supervisor().pid();
+    for (rank, is_killed) in LOSSES {
+        let lost = fixture.node(&fixture.await_workers(3)[rank]);
+        fixture.carry_on("all workers are back");
+        let epoch = status(&fixture)["epoch"].clone();
+        kill_process(supervisor, Signal::STOP).unwrap();
+        read_without(&fixture, &lost, is_killed, "");
+        let after = status(&fixture);
+        assert_eq!([&after["epoch"], &after["worker_count"]], [&epoch, &3.into()], "there has been a recovery");
+        kill_process(supervisor, Signal::CONT).unwrap();
+        if !is_killed {
+            lost.thaw();
+        }
+        fixture.carry_on(&format!("losing {}", lost.name));
+    }
+    fixture.assert_promises_held();
+}
+
+fn status(fixture: &Fixture) -> serde_json::Value {
+    wait_for("a status", || get(&format!("{}/v1/status", fixture.cluster.gateways()[0])).ok())
+}
+
+fn read_without(fixture: &Fixture, lost: &Node, is_killed: bool, query: &str) {
+    if is_killed {
+        lost.kill()
+    } else {
+        lost.freeze()
+    }
+    for url in fixture.cluster.gateways() {
+        for path in (0..30).map(|id| format!("subscribers/{id}")).chain(["rings".into()]) {
+            wait_for(&format!("{url}/v1/{path} without {}", lost.name), || {
+                get(&format!("{url}/v1/{path}{query}")).ok()
+            });
+        }
+    }
 }

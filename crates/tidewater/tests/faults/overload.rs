@@ -9,7 +9,7 @@ use tidewater_harness::{Cluster, Node, PATIENCE, wait_for};
 use tidewater_model::{Batch, Change, Edge, Source};
 
 use crate::BINARY;
-use crate::fixture::{Fixture, agent, get, on_kafka};
+use crate::fixture::{Fixture, agent, get, on_five_seats};
 use crate::site::CoreShare;
 
 const BATCH: u64 = 10_000;
@@ -45,7 +45,7 @@ fn full_memory_refuses_inserts_until_expiry_frees_it() {
 async fn downloads_of_the_log_cost_a_gateway_little_memory() {
     const RECORDS: u64 = 400;
     const DOWNLOADS: u64 = 8;
-    let (_turn, cluster) = (CoreShare::take(), Cluster::start(BINARY, &on_kafka(&["--workers=1"])));
+    let (_turn, cluster) = (CoreShare::take(), Cluster::start(BINARY, &on_five_seats(&["--workers=1"])));
     let [writer, reader] = [0, 1].map(|at| Client::new([&cluster.gateways()[at]]).unwrap().with_patience(PATIENCE));
     let self_calls = [Change::Insert(Edge { src: u64::MAX, dst: u64::MAX, weight: 1, time: 0 }); 4000];
     for number in 0..RECORDS {

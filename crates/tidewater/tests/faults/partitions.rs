@@ -2,8 +2,9 @@
 //!
 //! Clients can always reach both gateways, so that whatever a cut-off side believes comes out.
 
+mod learned_score;
+mod stale_broker;
 mod stale_leader;
-mod three_coordinators;
 
 use std::process::Command;
 
@@ -14,13 +15,12 @@ use crate::BINARY;
 use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, FRAUD, WINDOW};
 use crate::site::{in_namespaces, shell};
 
-const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
-const BROKERS: [&str; 4] = ["broker-0", "broker-1", "broker-2", "broker-3"];
-const COORDINATORS: [&str; 2] = ["coordinator-0", "coordinator-1"];
-/// Its machine is idle in a cluster of two.
-const THIRD_COORDINATOR: &str = "coordinator-2";
+const COORDINATORS: [&str; 5] = ["coordinator-0", "coordinator-1", "coordinator-2", "coordinator-3", "coordinator-4"];
 const WORKERS: [&str; 4] = ["worker-0", "worker-1", "worker-2", "worker-3"];
 const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
+/// Kafka's machines, which are idle unless a test has a feed.
+const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+const BROKERS: [&str; 4] = ["broker-0", "broker-1", "broker-2", "broker-3"];
 /// At 80 batches a second, several times what any node takes to give up on another.
 const LONG_ENOUGH: u64 = 500;
 
@@ -52,14 +52,14 @@ fn workers_coordinators_and_gateways_are_cut_off() {
 
         // From here on, supersteps are allowed to pause until the cut heals.
         let leader = &*whole().remove(0);
-        cut(&[leader], &BROKERS);
+        deafen(&[leader], &COORDINATORS);
         clients.endure(LONG_ENOUGH);
 
         let workers = whole();
         deafen(&[&workers[1]], &[&workers[2]]);
         clients.endure(LONG_ENOUGH);
 
-        // Each half has a coordinator, a gateway, two workers and all of Kafka.
+        // Each half has a coordinator, a gateway, two workers, and the other three coordinators.
         let workers = whole();
         let half = |side: usize| [COORDINATORS[side], GATEWAYS[side], &workers[side], &workers[side + 2]];
         cut(&half(0), &half(1));
@@ -76,14 +76,13 @@ fn workers_coordinators_and_gateways_are_cut_off() {
 }
 
 #[test]
-fn brokers_and_controllers_are_cut_off() {
+fn seats_are_cut_off_from_each_other() {
     in_namespaces(|| {
         let (_machines, clients) = start();
-        let kafka = [&CONTROLLERS[..], &BROKERS].concat();
-        for name in BROKERS.into_iter().chain(CONTROLLERS) {
+        for name in COORDINATORS {
             // A leader that only its clients can reach must acknowledge nothing.
-            cut(&[name], &kafka);
-            clients.carry_on(&format!("cutting {name} off from the rest of Kafka"));
+            cut(&[name], &COORDINATORS);
+            clients.carry_on(&format!("cutting {name} off from the other seats"));
             heal();
             clients.carry_on("healing");
         }
@@ -92,18 +91,18 @@ fn brokers_and_controllers_are_cut_off() {
 }
 
 #[test]
-fn brokers_are_cut_off_one_way() {
+fn seats_are_cut_off_one_way() {
     in_namespaces(|| {
         let (_machines, clients) = start();
-        for name in BROKERS {
+        for name in COORDINATORS {
             deafen(&everyone(), &[name]);
             clients.carry_on(&format!("nobody hears {name}"));
             heal();
             clients.carry_on("healing");
         }
         // Its writes reach the log, and it never learns of it.
-        deafen(&GATEWAYS[..1], &BROKERS);
-        clients.carry_on_somewhere("a gateway hears no broker");
+        deafen(&GATEWAYS[..1], &COORDINATORS);
+        clients.carry_on_somewhere("a gateway hears no seat");
         heal();
         clients.carry_on("healing");
         clients.assert_promises_held();
@@ -111,7 +110,7 @@ fn brokers_are_cut_off_one_way() {
 }
 
 fn everyone() -> Vec<&'static str> {
-    [&CONTROLLERS[..], &BROKERS, &COORDINATORS, &WORKERS, &GATEWAYS, &[THIRD_COORDINATOR]].concat()
+    [&COORDINATORS[..], &WORKERS, &GATEWAYS, &CONTROLLERS, &BROKERS].concat()
 }
 
 fn number(name: &str) -> usize {
@@ -146,7 +145,7 @@ fn heal() {
 /// The nodes, in the order of [`everyone`], and their disks.
 struct Machines {
     nodes: Vec<Process>,
-    disks: Folder,
+    _disks: Folder,
 }
 
 impl Drop for Machines {
@@ -160,16 +159,16 @@ impl Drop for Machines {
             let restarts = said.lines().filter(|line| line.contains("starting it again")).map(String::from);
             endings.extend(restarts.chain(node.last_words()).map(|line| format!("{name}: {line}")));
         }
-        post_mortem(self.disks.path(), &endings);
+        post_mortem(&endings);
     }
 }
 
 fn start() -> (Machines, Clients) {
-    start_with(&COORDINATORS, FRAUD)
+    start_with(FRAUD, false)
 }
 
 /// Wires up the machines, starts each one's node, and puts them under load.
-fn start_with(coordinators: &[&str], programs: &str) -> (Machines, Clients) {
+fn start_with(programs: &str, has_kafka: bool) -> (Machines, Clients) {
     shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.99.0.254/24 dev hub");
     for name in everyone() {
         shell(&format!(
@@ -187,14 +186,15 @@ fn start_with(coordinators: &[&str], programs: &str) -> (Machines, Clients) {
         let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {arguments}");
         Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&disks))
     };
-    let used = everyone().into_iter().filter(|name| *name != THIRD_COORDINATOR || coordinators.contains(name));
-    let nodes = used.map(|name| launch(name, arguments(name, coordinators, programs))).collect();
-    let mut machines = Machines { nodes, disks };
+    let used =
+        everyone().into_iter().filter(|name| has_kafka || !(CONTROLLERS.contains(name) || BROKERS.contains(name)));
+    let nodes = used.map(|name| launch(name, arguments(name, programs))).collect();
+    let mut machines = Machines { nodes, _disks: disks };
     wait_for("every node to start", || {
         let nodes = &mut machines.nodes;
         assert!(nodes.iter_mut().all(|node| node.ended().is_none()), "a node has ended");
         let listens = |name: &&str| nodes[number(name) - 1].output().contains("INFO listening");
-        coordinators.iter().chain(&GATEWAYS).all(listens).then_some(())
+        COORDINATORS.iter().chain(&GATEWAYS).all(listens).then_some(())
     });
     let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
     let clients = Clients::start(Plan::new(urls));
@@ -202,20 +202,20 @@ fn start_with(coordinators: &[&str], programs: &str) -> (Machines, Clients) {
     (machines, clients)
 }
 
-fn arguments(name: &str, coordinators: &[&str], programs: &str) -> String {
+fn arguments(name: &str, programs: &str) -> String {
     let (host, (role, _)) = (address(name), name.split_once('-').unwrap());
     let controllers = list(&CONTROLLERS, |name| format!("{}@{}:9092", number(name), address(name)));
     let cluster = format!(
-        "--insecure --listen={host}:7400 --store=store --coordinators={} --log=kafka://{}",
-        list(coordinators, |name| format!("{}:7400", address(name))),
-        list(&BROKERS, |name| format!("{}:9092", address(name))),
+        "--insecure --listen={host}:7400 --store=store --coordinators={}",
+        list(&COORDINATORS, |name| format!("{}:7400", address(name))),
     );
     match role {
         "coordinator" => format!("coordinator {cluster} {programs} --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
         "worker" => format!("worker {cluster} --name={name} --machine={name} --dir={name}"),
         "gateway" => format!("gateway {cluster} --audit={name}"),
         _ => format!(
-            "kafka node --insecure --new --id={} --host={host} --dir={name} --controllers={controllers}",
+            "kafka node --insecure --new --id={} --host={host} --dir={name} --controllers={controllers} \
+             --set=min.insync.replicas=3 --set=offsets.topic.replication.factor=4",
             number(name)
         ),
     }

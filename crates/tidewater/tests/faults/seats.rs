@@ -1,4 +1,6 @@
-//! The coordinators that keep a replicated log fail, and so do their disks.
+//! The coordinators that keep the log fail, and so do their disks.
+
+mod in_turn;
 
 use serde_json::Value;
 use tidewater_checker::Plan;
@@ -8,8 +10,8 @@ use crate::fixture::{Fixture, WINDOW, get};
 use crate::full_disks::SmallDisk;
 use crate::site::{copy_folder, in_namespaces};
 
-const THREE_SEATS: [&str; 3] = ["--log=replicated", "--workers=2", WINDOW];
-const FIVE_SEATS: [&str; 4] = ["--log=replicated", "--coordinators=5", "--workers=2", WINDOW];
+const THREE_SEATS: [&str; 3] = ["--coordinators=3", "--workers=2", WINDOW];
+const FIVE_SEATS: [&str; 3] = ["--coordinators=5", "--workers=2", WINDOW];
 
 /// Waits until some gateway's status has seats of which `look` makes something.
 #[track_caller]
@@ -129,25 +131,4 @@ fn a_leader_whose_disk_is_full_stops_nobody_and_catches_up_when_it_has_room() {
         assert_eq!(fixture.node(&leader.name).pid, leader.pid, "it died of a full disk");
         fixture.assert_promises_held();
     });
-}
-
-#[test]
-fn each_zone_is_lost_with_its_seats() {
-    let fixture = Fixture::start(&["--log=replicated", "--coordinators=5", "--zones=3", "--workers=1", WINDOW]);
-    for number in 0..3 {
-        wait_for("a status in which any zone may be lost", || {
-            let status = get(&format!("{}/v1/status", fixture.cluster.gateways()[0])).ok()?;
-            let is_harmless = |zone: &Value| zone["harms"] == Value::Array(Vec::new()) && zone["unjudged"][2].is_null();
-            status["zones"].as_array().filter(|zones| zones.len() == 3 && zones.iter().all(is_harmless)).map(drop)
-        });
-        let (zone, mut nodes) = (format!("zone-{number}"), fixture.cluster.nodes());
-        nodes.retain(|node| node.zone.as_ref() == Some(&zone));
-        assert_eq!(nodes.iter().filter(|node| node.role == "coordinator").count(), [2, 2, 1][number]);
-        nodes.iter().for_each(Node::freeze);
-        fixture.carry_on_somewhere(&format!("losing {zone}"));
-        nodes.iter().for_each(if number == 1 { Node::kill } else { Node::thaw });
-        fixture.carry_on(&format!("the return of {zone}"));
-        await_leader(&fixture, "updates");
-    }
-    fixture.assert_promises_held();
 }

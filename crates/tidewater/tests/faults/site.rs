@@ -5,9 +5,7 @@ use std::process::Command;
 use std::sync::{Condvar, Mutex};
 use std::{env, thread};
 
-use crate::BINARY;
-
-/// Kafka alone is eight Java processes, but a test spends most of its time waiting for timeouts.
+/// A cluster is a dozen processes, but a test spends most of its time waiting for timeouts.
 const CORES_PER_TEST: usize = 2;
 const IS_COPY: &str = "TIDEWATER_TEST_IS_COPY";
 
@@ -44,8 +42,6 @@ pub fn in_namespaces(test: fn()) {
         probe.is_ok_and(|status| status.success()),
         "this test needs root, or a kernel that allows user namespaces"
     );
-    // There is no way out to Maven from in there.
-    shell(&format!("'{BINARY}' kafka jars"));
     run_copy(Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg(env::current_exe().unwrap()));
 }
 

@@ -11,7 +11,8 @@ use crate::fixture::{ALWAYS_CHECKPOINTING, FRAUD, Fixture, SUSPICION, WINDOW};
 
 const SEED: u64 = 1;
 const ROUNDS: u64 = 20;
-const ROLES: [&str; 8] = ["worker", "worker", "worker", "worker", "coordinator", "gateway", "broker", "controller"];
+const ROLES: [&str; 8] =
+    ["worker", "worker", "worker", "worker", "coordinator", "gateway", "coordinator", "coordinator"];
 
 #[test]
 fn two_nodes_fail_at_a_time() {
@@ -32,7 +33,7 @@ fn storm(programs: &str) {
         for _ in 0..2 {
             let role = ROLES[rng.usize(..ROLES.len())];
             let node = fixture.node(&rng.choice(fixture.named(role)).unwrap());
-            // Kafka's lost disks have a test of their own: too many at once would be more than is promised.
+            // The log's lost disks have a test of their own: too many at once would be more than is promised.
             let what =
                 rng.choice(["freezing", "killing", if role == "worker" { "wiping" } else { "killing" }]).unwrap();
             story.push(format!("{what} {}", node.name));

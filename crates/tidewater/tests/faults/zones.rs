@@ -1,4 +1,4 @@
-//! Each of three zones is lost in turn, with its brokers, controller, coordinator, gateway and replica.
+//! Each of three zones is lost in turn, with its coordinators, gateway and replica.
 
 use serde_json::Value;
 use tidewater_harness::{Node, wait_for};
@@ -11,7 +11,7 @@ fn await_layout(gateway: &str, survives: bool) {
     wait_for(&format!("a status in which `survives` is {survives}"), || {
         let status = get(&format!("{gateway}/v1/status")).ok()?;
         let zones = status["zones"].as_array().filter(|zones| !zones.is_empty())?;
-        let is_harmless = |zone: &Value| zone["harms"].as_array().is_none_or(Vec::is_empty);
+        let is_harmless = |zone: &Value| zone["harms"] == Value::Array(Vec::new()) && zone["unjudged"][2].is_null();
         (survives == (zones.len() == 3 && zones.iter().all(is_harmless))).then_some(())
     });
 }
@@ -25,7 +25,7 @@ fn each_zone_is_lost_and_returns() {
         await_layout(gateway_elsewhere, true);
         let mut nodes = fixture.cluster.nodes();
         nodes.retain(|node| node.zone.as_ref() == Some(&zone));
-        assert_eq!(nodes.len(), [7, 7, 3][number], "{nodes:?}");
+        assert_eq!(nodes.len(), [5, 5, 1][number], "{nodes:?}");
 
         // Frozen nodes stay away, where dead ones would be started again at once.
         nodes.iter().for_each(Node::freeze);
@@ -39,23 +39,22 @@ fn each_zone_is_lost_and_returns() {
 }
 
 #[test]
-fn the_status_knows_which_zones_kafkas_controllers_cannot_do_without() {
+fn the_status_knows_which_zones_the_log_cannot_do_without() {
     let fixture = Fixture::start(&["--zones=3", "--workers=1", WINDOW]);
     let await_critical = |wanted: &[&str]| {
-        wait_for(&format!("a status in which the controllers need {wanted:?}"), || {
+        wait_for(&format!("a status in which the log needs {wanted:?}"), || {
             let status = get(&format!("{}/v1/status?min_superstep=0", fixture.cluster.gateways()[0])).ok()?;
             let zones = status["zones"].as_array()?;
-            let names_them = |zone: &Value, field: &str| zone[field].to_string().contains("controllers");
-            let critical = zones.iter().filter(|zone| names_them(zone, "harms")).map(|zone| &zone["zone"]);
-            (!names_them(zones.first()?, "unjudged") && critical.eq(wanted)).then_some(())
+            let critical = zones.iter().filter(|zone| zone["harms"].to_string().contains("writes would stop"));
+            (zones.len() == 3 && critical.map(|zone| &zone["zone"]).eq(wanted)).then_some(())
         });
     };
-    let controllers = ["controller-0", "controller-1"].map(|name| fixture.node(name));
+    let coordinators = ["coordinator-0", "coordinator-1"].map(|name| fixture.node(name));
     await_critical(&[]);
-    controllers[0].freeze();
-    await_critical(&["zone-1", "zone-2"]);
-    controllers[1].freeze();
+    coordinators[0].freeze();
+    await_critical(&["zone-1"]);
+    coordinators[1].freeze();
     await_critical(&["zone-0", "zone-1", "zone-2"]);
-    controllers.iter().for_each(Node::thaw);
+    coordinators.iter().for_each(Node::thaw);
     await_critical(&[]);
 }

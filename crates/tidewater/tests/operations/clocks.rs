@@ -6,10 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_client::Wanted;
 use tidewater_harness::{PATIENCE, Process};
-use tidewater_host::Log;
 use tidewater_model::{Batch, Change, Edge, Source, Time, Until};
 use tidewater_protocol::control::ControlRecord;
-use tidewater_storage::FolderLog;
 
 use crate::roles::Site;
 use crate::tidewater;
@@ -127,8 +125,9 @@ async fn a_machine_that_is_up_first_does_not_decide_the_time_unless_it_is_meant_
     await_both_workers(&site).await;
     drop(first_run);
 
-    let _gateway = start(&site, &["gateway"], YEAR);
+    let (log, _gateway) = (start(&site, &["coordinator", "--log-only"], YEAR), start(&site, &["gateway"], YEAR));
     assert!(!is_taken(&site, 1, None).await);
+    drop(log);
     let coordinator = |workers| start(&site, &["coordinator", workers, "--window=7d"], YEAR);
     let (short_of_one, _ash) = (coordinator("--workers=2"), worker(&site, "ash", YEAR));
     until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 1).await;
@@ -188,8 +187,7 @@ async fn a_call_that_is_punctual_by_the_other_of_two_machines_is_not_refused_for
 
 /// Waits until a gateway has left a note of the time in the control log.
 async fn await_note(site: &Site) {
-    let log = FolderLog::open(&site.folder.path().join("log/control"), &tokio::runtime::Handle::current()).unwrap();
-    let mut reader = log.read_after(0);
+    let mut reader = site.control_log().read_after(0);
     let noted = async {
         while !matches!(ControlRecord::decode(&reader.next().await.unwrap().payload), Ok(ControlRecord::Time(_))) {}
     };

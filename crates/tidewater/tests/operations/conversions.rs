@@ -1,24 +1,79 @@
-//! `up --log replicated` on a folder that has other logs.
+//! The logs that earlier releases kept in a folder or on Kafka become seats.
+//!
+//! `samples/logs/make.sh` made the old ones. Each has the batches 0 and 1.
 
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidewater_client::Wanted;
-use tidewater_harness::{Cluster, Folder, wait_for};
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use tempfile::TempDir;
+use tidewater_client::{Client, Wanted};
+use tidewater_harness::{Cluster, Folder, PATIENCE, Ports, Process, wait_for};
+use tidewater_storage::{KafkaSpec, LogSpec, open_log};
+use tokio::runtime::Handle;
 
-use crate::{BATCH_EDGES, BINARY, extend_and_check, tidewater};
+use crate::roles::Site;
+use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater};
 
-const LOCAL: [&str; 2] = ["--workers=1", "--log=local"];
-const REPLICATED: [&str; 2] = ["--workers=1", "--log=replicated"];
+const ONE_WORKER: [&str; 1] = ["--workers=1"];
+const MAY_LACK: &str = "may lack acknowledged writes";
+
+/// The archive, unpacked, and which of its clusters is meant.
+pub struct Sample(TempDir, &'static str);
+
+impl Sample {
+    pub fn unpack(log: &'static str) -> Self {
+        let (folder, archive) =
+            (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/logs/stored.tar.xz"));
+        assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&folder).status().unwrap().success());
+        Self(folder, log)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(self.1).join(name)
+    }
+
+    /// The same, as it was before the last batch.
+    fn earlier(&self, name: &str) -> PathBuf {
+        self.0.path().join("earlier").join(self.1).join(name)
+    }
+
+    /// The flag by which a node is of its cluster.
+    pub fn name(&self) -> String {
+        let settings: toml::Table = fs::read_to_string(self.path("tidewater.toml")).unwrap().parse().unwrap();
+        format!("--cluster={}", settings["cluster"]["name"].as_str().unwrap())
+    }
+
+    /// A cluster that has been killed, and has this folder.
+    fn stopped(&self) -> Cluster {
+        let mut cluster = Cluster::start(BINARY, &ONE_WORKER);
+        cluster.supervisor().stop();
+        copy(&self.path(""), cluster.dir());
+        cluster
+    }
+
+    /// The cluster must be the same one, must not have gone back, and must go on.
+    pub async fn assert_resumed(&self, client: &Client) {
+        let old = fs::read(self.0.path().join(self.1).with_extension("status")).unwrap();
+        let old: serde_json::Value = serde_json::from_slice(&old).unwrap();
+        let new = client.status(Wanted::LATEST).await.unwrap();
+        assert_eq!(serde_json::to_value(&new.value).unwrap()["cluster"], old["cluster"]);
+        assert!(new.superstep >= old["superstep"].as_u64().unwrap() && new.value.edges >= 2 * BATCH_EDGES);
+        extend_and_check(client, 2).await;
+    }
+}
 
 fn assert_exact(cluster: &Cluster) {
     let output = tidewater(&["verify", "--url", &cluster.gateways()[0]]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     drop(fs::remove_dir_all(to));
+    fs::create_dir_all(to.parent().unwrap()).unwrap();
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -30,12 +85,10 @@ fn assert_no_start(cluster: &mut Cluster, options: &[&str], words: &str) {
 
 #[tokio::test]
 async fn a_local_log_becomes_three_seats_and_then_five_though_each_conversion_is_killed_at_every_step() {
-    let mut cluster = Cluster::start(BINARY, &LOCAL);
-    let client = cluster.client();
-    extend_and_check(&client, 0).await;
-    let five = [&REPLICATED[..], &["--coordinators=5"]].concat();
-    for (number, options, seat) in [(1, &REPLICATED[..], "log"), (2, &five, "log-resized-1")] {
-        cluster.crash();
+    let sample = Sample::unpack("local");
+    let mut cluster = sample.stopped();
+    let (client, three, five) = (cluster.client(), ["--workers=1", "--log=local"], ["--workers=1", "--coordinators=5"]);
+    for (options, seat) in [(&three, "log"), (&five, "log-resized-1")] {
         for sign in
             [format!("coordinator-0/{seat}.new"), format!("coordinator-0/{seat}"), format!("coordinator-2/{seat}")]
         {
@@ -46,56 +99,139 @@ async fn a_local_log_becomes_three_seats_and_then_five_though_each_conversion_is
             });
         }
         cluster.resume(options);
-        // This client has seen the old logs, and would notice another identity or an earlier position.
-        extend_and_check(&client, number).await;
+        sample.assert_resumed(&client).await;
         assert_exact(&cluster);
+        cluster.crash();
     }
-    cluster.crash();
-    assert_no_start(&mut cluster, &LOCAL, "keeps its updates with --log replicated");
-    cluster.resume(&REPLICATED);
+    cluster.resume(&ONE_WORKER);
     extend_and_check(&client, 3).await;
     assert_eq!(cluster.coordinators().len(), 5);
     assert!(cluster.dir().join("data/log/updates").is_dir());
     cluster.crash();
-    cluster.resume(&[&REPLICATED[..], &["--coordinators=3"]].concat());
+    cluster.resume(&["--workers=1", "--coordinators=3"]);
     extend_and_check(&client, 4).await;
 }
 
 #[tokio::test]
-async fn a_folder_that_had_kafka_gets_five_seats() {
-    let mut cluster = Cluster::start(BINARY, &["--workers=1", "--log=kafka"]);
-    let client = cluster.client();
-    extend_and_check(&client, 0).await;
-    cluster.crash();
-    cluster.resume(&REPLICATED);
-    extend_and_check(&client, 1).await;
-    assert_exact(&cluster);
-    let roles = Vec::from_iter(cluster.nodes().into_iter().map(|node| node.role));
-    assert_eq!(roles, [&["coordinator"; 5][..], &["worker", "gateway", "gateway"]].concat());
+async fn a_folder_that_had_kafka_gets_five_seats_though_any_one_broker_has_a_bad_disk() {
+    let sample = Sample::unpack("kafka");
+    for (number, harm) in ["none", "old", "empty", "damaged", "old"].into_iter().enumerate() {
+        let (mut cluster, broker) = (sample.stopped(), format!("kafka/broker-{number}"));
+        let disk = cluster.dir().join(&broker);
+        match harm {
+            "old" => copy(&sample.earlier(&broker), &disk),
+            "empty" => fs::remove_dir_all(disk).unwrap(),
+            "damaged" => {
+                let open = |log| {
+                    fs::File::options()
+                        .write(true)
+                        .open(disk.join(format!("member-0/data/tidewater-{log}-0/{:020}.log", 0)))
+                };
+                assert!(
+                    ["updates", "control"]
+                        .into_iter()
+                        .flat_map(open)
+                        .map(|file| file.write_all_at(b"x", 70).unwrap())
+                        .count()
+                        > 0
+                );
+            }
+            _ => assert_no_start(&mut cluster, &["--log=kafka"], "`tidewater convert`"),
+        }
+        cluster.resume(&ONE_WORKER);
+        sample.assert_resumed(&cluster.client()).await;
+        assert_exact(&cluster);
+        let roles = Vec::from_iter(cluster.nodes().into_iter().map(|node| node.role));
+        assert_eq!(roles, [&["coordinator"; 5][..], &["worker", "gateway", "gateway"]].concat());
+    }
 }
 
 #[tokio::test]
-async fn a_log_that_has_gone_back_is_not_converted() {
-    let (mut cluster, aside) = (Cluster::start(BINARY, &LOCAL), Folder::default());
-    let (log, [old, new]) = (cluster.dir().join("data/log/updates"), ["old", "new"].map(|it| aside.path().join(it)));
-    for (number, copied) in [(0, &old), (1, &new)] {
-        extend_and_check(&cluster.client(), number).await;
-        cluster.crash();
-        copy(&log, copied);
-        cluster.resume(&LOCAL);
+async fn logs_that_have_gone_back_are_not_converted() {
+    for (log, place) in [("local", "data/log/updates"), ("kafka", "kafka")] {
+        let sample = Sample::unpack(log);
+        let mut cluster = sample.stopped();
+        copy(&sample.earlier(place), &cluster.dir().join(place));
+        assert_no_start(&mut cluster, &ONE_WORKER, MAY_LACK);
+        fs::remove_dir_all(cluster.dir().join(place)).unwrap();
+        assert_no_start(&mut cluster, &ONE_WORKER, MAY_LACK);
+        copy(&sample.path(place), &cluster.dir().join(place));
+        cluster.resume(&ONE_WORKER);
+        sample.assert_resumed(&cluster.client()).await;
     }
-    cluster.crash();
-    copy(&log, &new);
-    copy(&old, &log);
-    assert_no_start(&mut cluster, &REPLICATED, "the old logs may lack acknowledged writes");
-    copy(&new, &log);
-    cluster.resume(&REPLICATED);
-    extend_and_check(&cluster.client(), 2).await;
+}
+
+#[tokio::test]
+async fn the_first_coordinator_converts_a_shared_folder_and_another_takes_its_seats_over() {
+    let (sample, site) = (Sample::unpack("local"), Site::new(""));
+    let (name, folder) = (sample.name(), site.folder.path());
+    let listed = format!("--coordinators=127.0.0.1:{},127.0.0.1:{}", site.ports.at(1), site.ports.at(2));
+    let coordinator = |number: u16| {
+        let (listen, dir) = (format!("--listen=127.0.0.1:{}", site.ports.at(1 + number)), format!("--dir={number}"));
+        site.command(&["coordinator", &name, &listed, &listen, &dir, "--programs=fraud"])
+    };
+    for (old, new) in [("log", "log"), ("store", "store"), ("coordinator-0", "0"), ("coordinator-1", "1")] {
+        copy(&sample.path("data").join(old), &folder.join(new));
+    }
+    copy(&sample.earlier("data/log/updates"), &folder.join("log/updates"));
+    assert_refused(&mut coordinator(0), MAY_LACK);
+    assert!(folder.join("log/control").is_dir(), "the earlier release could not rebuild it");
+    copy(&sample.path("data/log/updates"), &folder.join("log/updates"));
+
+    let mut coordinators = [0, 1].map(|number| Process::spawn(&mut coordinator(number)));
+    let _others = ["worker", "gateway"].map(|role| site.start(&[role, &name, &listed]));
+    sample.assert_resumed(&site.client()).await;
+    assert!(folder.join("log/updates").is_file(), "a node of the earlier release could write there");
+    assert!(coordinators.iter().all(|it| it.output().contains("not the loss of that disk")));
+
+    let host = coordinators.iter_mut().find(|it| it.output().contains("keeps the log in")).unwrap();
+    host.crash();
+    fs::remove_dir_all(folder.join("log/seat-0")).unwrap();
+    extend_and_check(&site.client(), 3).await;
+}
+
+#[tokio::test]
+async fn a_folder_whose_kafka_was_outside_it_is_converted_from_there() {
+    let (sample, kafka, ports) = (Sample::unpack("local"), Folder::default(), Ports::reserve());
+    let _nodes = [1, 2].map(|id| {
+        let mut node =
+            tidewater(&["kafka", "node", "--new", "--host=127.0.0.1", "--set=broker.session.timeout.ms=300000"]);
+        node.args([format!("--id={id}"), format!("--port={}", ports.at(id)), format!("--dir={id}")]);
+        Process::spawn(node.arg(format!("--controllers=1@127.0.0.1:{}", ports.at(1))).current_dir(&kafka))
+    });
+    let url = format!("kafka://127.0.0.1:{}/calls", ports.at(2));
+    let spec: KafkaSpec = url.parse().unwrap();
+    let admin: AdminClient<_> = spec.layered_config(&[], &[]).create().unwrap();
+    let producer: FutureProducer = spec.producer_config().create().unwrap();
+    wait_for("the broker", || admin.inner().fetch_metadata(None, PATIENCE).ok().filter(|it| !it.brokers().is_empty()));
+    for name in ["updates", "control"] {
+        let (topic, options) = (format!("calls-{name}"), AdminOptions::new().request_timeout(Some(PATIENCE)));
+        admin.create_topics([&NewTopic::new(&topic, 1, TopicReplication::Fixed(1))], &options).await.unwrap();
+        let log = open_log(&LogSpec::Folder(sample.path("data/log")), name, &Handle::current()).unwrap();
+        let mut reader = log.read_after(0);
+        for _ in 0..log.end_hint().await.unwrap() {
+            let payload = reader.next().await.unwrap().payload;
+            producer.send(FutureRecord::<(), [u8]>::to(&topic).payload(&payload), PATIENCE).await.unwrap();
+        }
+    }
+
+    let mut cluster = sample.stopped();
+    let file = cluster.dir().join("tidewater.toml");
+    let settings = fs::read_to_string(&file).unwrap().replace("/sample/local/data/log", &url);
+    fs::remove_dir_all(cluster.dir().join("data/log")).unwrap();
+    fs::write(cluster.dir().join("data/log-kind"), "kafka://...").unwrap();
+    fs::write(&file, settings.replace("name = \"local-", "name = \"staging-")).unwrap();
+    assert_no_start(&mut cluster, &ONE_WORKER, "belong to the cluster called");
+    fs::write(&file, settings).unwrap();
+    assert_refused(tidewater(&["gateway", "--config"]).arg(&file), "`tidewater convert`");
+    cluster.resume(&ONE_WORKER);
+    sample.assert_resumed(&cluster.client()).await;
+    assert_eq!(cluster.coordinators().len(), 5);
 }
 
 #[tokio::test]
 async fn seats_are_backed_up_restored_and_rebuilt_and_do_not_start_without_most_of_their_disks() {
-    let (mut cluster, backup) = (Cluster::start(BINARY, &REPLICATED), Folder::default());
+    let (mut cluster, backup) = (Cluster::start(BINARY, &ONE_WORKER), Folder::default());
     let place = backup.path().join("backup").display().to_string();
     extend_and_check(&cluster.client(), 0).await;
     assert!(tidewater(&["backup", "--out", &place, "--url", &cluster.gateways()[0]]).status().unwrap().success());
@@ -104,13 +240,13 @@ async fn seats_are_backed_up_restored_and_rebuilt_and_do_not_start_without_most_
     for number in 0..2 {
         fs::remove_dir_all(cluster.dir().join(format!("data/coordinator-{number}/log"))).unwrap();
     }
-    assert_no_start(&mut cluster, &REPLICATED, "the folders of coordinators 0, 1 have lost it");
+    assert_no_start(&mut cluster, &ONE_WORKER, "coordinator-1 have lost it");
     assert!(tidewater(&["rebuild", "--dir"]).arg(cluster.dir()).status().unwrap().success());
-    cluster.resume(&REPLICATED);
+    cluster.resume(&ONE_WORKER);
     extend_and_check(&cluster.client(), 2).await;
     drop(cluster);
 
-    let restored = Cluster::start(BINARY, &[&REPLICATED[..], &["--restore", &place]].concat());
+    let restored = Cluster::start(BINARY, &["--workers=1", "--restore", &place]);
     assert_eq!(restored.client().status(Wanted::LATEST).await.unwrap().value.edges, BATCH_EDGES);
     extend_and_check(&restored.client(), 1).await;
     assert_exact(&restored);

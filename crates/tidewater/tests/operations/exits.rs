@@ -2,23 +2,23 @@
 
 use tidewater_harness::Process;
 
-use crate::roles::{Site, await_output};
+use crate::roles::Site;
 use crate::{assert_refused, extend_and_check};
 
 const CRASH_AT_CLEANUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/exit_handler.c");
 
 #[test]
-fn openssl_frees_nothing_when_a_role_that_has_used_kafka_exits() {
+fn openssl_frees_nothing_when_a_command_that_has_used_kafka_exits() {
     let site = Site::new("");
-    let log = format!("--log=kafka://127.0.0.1:{}", site.ports.at(9));
-    let nodes = ["coordinator", "gateway"]
-        .map(|role| Process::spawn(&mut site.command_with_library(&[role, &log], CRASH_AT_CLEANUP)));
-    nodes.iter().for_each(|node| await_output(node, "waiting for Kafka"));
-    assert_eq!(nodes.map(|mut node| node.stop().code()), [Some(0); 2]);
+    let from = format!("--from=kafka://127.0.0.1:{}", site.ports.at(9));
+    let mut convert =
+        Process::spawn(&mut site.command_with_library(&["convert", "--log=replicated", &from], CRASH_AT_CLEANUP));
+    assert_eq!(convert.wait().code(), Some(1));
+    assert!(convert.output().contains("cannot reach the old logs"));
 }
 
 #[tokio::test]
-async fn nor_does_it_when_any_other_role_exits_or_a_start_is_refused() {
+async fn nor_does_it_when_a_role_exits_or_a_start_is_refused() {
     let site = Site::new("");
     let nodes = ["coordinator", "gateway", "worker"]
         .map(|role| Process::spawn(&mut site.command_with_library(&[role], CRASH_AT_CLEANUP)));

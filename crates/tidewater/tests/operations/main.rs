@@ -19,7 +19,6 @@ mod seats;
 mod secrets;
 mod secured_up;
 mod security;
-mod slow_kafka;
 mod starting_gateways;
 #[cfg(target_os = "linux")]
 mod syncs;

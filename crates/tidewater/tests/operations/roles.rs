@@ -1,17 +1,15 @@
 //! Each role on its own, from one settings file.
 
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_client::{Client, Wanted};
 use tidewater_harness::{Folder, Node, PATIENCE, Ports, Process, await_page, wait_for};
 use tidewater_host::Log;
-use tidewater_model::Record;
 use tidewater_protocol::control::{ControlRecord, ControlState};
-use tidewater_storage::FolderLog;
-use tokio::runtime::Handle;
+use tidewater_settings::Settings;
 
 use crate::{assert_refused, extend_and_check, tidewater};
 
@@ -72,14 +70,25 @@ impl Site {
         Process::spawn(&mut self.command(arguments))
     }
 
+    /// It answers while a coordinator runs.
+    pub fn control_log(&self) -> Arc<dyn Log> {
+        tidewater::open_host(&Settings::default().over_file(Some(&self.file())).unwrap(), None).unwrap().control
+    }
+
     /// Waits until something is so at the end of the control log.
     pub async fn await_control(&self, is_so: impl Fn(&ControlState) -> bool) {
-        let log = FolderLog::open(&self.folder.path().join("log/control"), &Handle::current()).unwrap();
-        let (mut reader, mut state, end) = (log.read_after(0), ControlState::default(), log.end_hint().await.unwrap());
+        let log = self.control_log();
+        let (mut reader, mut state) = (log.read_after(0), ControlState::default());
         let reading = async {
+            let end = loop {
+                match log.proven_end(ControlRecord::Marker.encode()).await {
+                    Ok(end) => break end,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+                }
+            };
             while state.position() < end || !is_so(&state) {
                 let entry = reader.next().await.unwrap();
-                state.apply(entry.position, ControlRecord::decode(&entry.payload).unwrap());
+                state.apply(entry.position, ControlRecord::of_entry(&entry).unwrap());
             }
         };
         tokio::time::timeout(PATIENCE, reading).await.unwrap();
@@ -213,7 +222,7 @@ fn a_flag_overrides_the_environment_which_overrides_the_file() {
 #[test]
 fn bad_settings_are_said_in_one_line() {
     assert_refused(&mut Site::new("lisen = 1").command(&["worker"]), "line 13: unknown field `lisen`");
-    assert_refused(&mut tidewater(&["gateway"]), "give --log, or `log` under [cluster]");
+    assert_refused(&mut tidewater(&["gateway"]), "give --coordinators, or `coordinators` under [cluster]");
     assert_refused(&mut tidewater(&["worker", "--config", "/no/such.toml"]), "cannot read /no/such.toml");
 }
 
@@ -279,53 +288,37 @@ async fn a_replica_that_is_to_be_dropped_still_recovers_while_those_that_stay_ar
 }
 
 #[tokio::test]
-async fn a_halt_on_a_damaged_update_log_ends_when_the_log_is_put_back() {
-    const SEGMENT_HEADER_BYTES: u64 = 56;
+async fn a_folder_mends_a_lost_seat_and_starts_nothing_without_two_until_they_are_put_back() {
     let site = Site::new("");
-    let (_others, first) = ([site.start(&["gateway"]), site.start(&["coordinator"])], site.start(&["worker"]));
-    extend_and_check(&site.client(), 0).await;
-    drop(first);
+    let (_gateway, path) = (site.start(&["gateway"]), |name: &str| site.folder.path().join("log").join(name));
+    let start = || ["coordinator", "worker"].map(|role| site.start(&[role]));
+    for number in 0..3 {
+        let nodes = start();
+        extend_and_check(&site.client(), number).await;
+        await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/metrics", "tidewater_log_seats_at_work 3");
+        drop(nodes);
+        std::fs::rename(path(&format!("seat-{number}")), path(&format!("lost-{number}"))).unwrap();
+    }
+    std::fs::rename(path("seat-0"), path("away")).unwrap();
+    let mut refused = site.start(&["coordinator"]);
+    assert!(!refused.wait().success() && refused.output().contains("Put them back"), "{}", refused.output());
 
-    // No checkpoint can be beyond the last record, so a recovery must read it.
-    let segments = std::fs::read_dir(site.folder.path().join("log/updates")).unwrap().flatten();
-    let has_records = |path: &PathBuf| path.metadata().unwrap().len() > SEGMENT_HEADER_BYTES;
-    let path = segments.map(|segment| segment.path()).filter(has_records).max().unwrap();
-    let (sound, segment) = (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(&path).unwrap());
-    let set_last_byte = |flipped: u8| segment.write_all_at(&[sound[sound.len() - 1] ^ flipped], sound.len() as u64 - 1);
-    // One bit would be put right.
-    set_last_byte(3).unwrap();
-    let second = site.start(&["worker"]);
-    await_output(&second, "waiting for the update log to be put back");
-    await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the cluster has halted");
-
-    set_last_byte(0).unwrap();
-    extend_and_check(&site.client(), 1).await;
+    std::fs::remove_dir_all(path("seat-0")).unwrap();
+    std::fs::rename(path("away"), path("seat-0")).unwrap();
+    let _nodes = start();
+    extend_and_check(&site.client(), 3).await;
 }
 
-/// To a reader, that looks just like a trim.
 #[tokio::test]
-async fn a_halt_on_the_update_logs_missing_files_ends_when_they_are_put_back() {
+async fn a_cluster_of_another_name_is_refused_a_folders_log() {
     let site = Site::new("");
-    let (_others, first) = ([site.start(&["gateway"]), site.start(&["coordinator"])], site.start(&["worker"]));
-    extend_and_check(&site.client(), 0).await;
-    drop(first);
-
-    // While the newest file is locked, an append starts another, which no checkpoint can have reached.
-    let folder = site.folder.path().join("log/updates");
-    let paths = std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
-    let old = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == "log")));
-    let newest = std::fs::File::open(old.iter().max().unwrap()).unwrap();
-    newest.lock().unwrap();
-    let log = FolderLog::open(&folder, &Handle::current()).unwrap();
-    let appending = async { while log.append(Record::Advance(0).encode()).await.is_err() {} };
-    tokio::time::timeout(PATIENCE, appending).await.unwrap();
-    drop(newest);
-    old.iter().for_each(|path| std::fs::rename(path, path.with_extension("away")).unwrap());
-    let _second = site.start(&["worker"]);
-    await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the log no longer holds position");
-
-    old.iter().for_each(|path| std::fs::rename(path.with_extension("away"), path).unwrap());
-    extend_and_check(&site.client(), 1).await;
+    let coordinator = site.start(&["coordinator"]);
+    site.await_control(|state| state.name().is_some()).await;
+    let gateway = site.start(&["gateway", "--cluster=staging"]);
+    await_output(&gateway, "cluster `staging` dialled a node of cluster `kestrel`");
+    drop(coordinator);
+    let mut other = site.start(&["coordinator", "--cluster=staging"]);
+    assert!(!other.wait().success() && other.output().contains("Give it logs of its own"), "{}", other.output());
 }
 
 #[test]

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use tidewater_client::{Client, Credentials, SeatState, Wanted};
-use tidewater_harness::{Folder, PATIENCE, Ports, Process, S3_CREDENTIALS, await_page, wait_for};
+use tidewater_harness::{Folder, PATIENCE, Ports, Process, S3_CREDENTIALS, await_page};
 
+use crate::conversions::{Sample, copy};
 use crate::roles::await_output;
 use crate::{assert_refused, extend_and_check, tidewater};
 
@@ -148,31 +149,27 @@ async fn a_seat_outlives_the_rest_of_its_coordinator() {
 #[tokio::test]
 async fn a_folder_log_is_converted_through_the_coordinators_and_nothing_starts_on_blank_seats() {
     let machines = Machines::init();
-    let three = ALL[..3].iter().map(|&number| format!("{}:{}", machines.host(number), machines.ports.at(2)));
-    let old_log = machines.path("log").display().to_string();
-    let old = [format!("--log={old_log}"), format!("--coordinators={}", Vec::from_iter(three).join(","))];
-    let (old, client) = (old.each_ref().map(String::as_str), machines.client());
-    let running = (machines.coordinators(&ALL[..3], &old), machines.others(&old));
-    extend_and_check(&client, 0).await;
-    wait_for("a checkpoint", || machines.path("store/checkpoints").exists().then_some(()));
-    let convert = || machines.command(0, &["convert", "--from", &old_log]);
+    let sample = Sample::unpack("local");
+    copy(&sample.path("data/store"), &machines.path("store"));
+    for number in 0..3 {
+        copy(&sample.path(&format!("data/coordinator-{number}")), &machines.home(number).join("data/coordinator"));
+    }
+    let (name, old_log) = (sample.name(), sample.path("data/log").display().to_string());
+    let convert = || machines.command(0, &["convert", &name, "--from", &old_log]);
     assert_refused(&mut convert(), "--await-conversion");
-    extend_and_check(&client, 1).await;
-    drop(running);
 
-    let unconverted = machines.coordinators(&ALL, &[]);
+    let unconverted = machines.coordinators(&ALL, &[&name]);
     await_output(&unconverted[0], "run `tidewater convert`");
     drop(unconverted);
 
-    let waiting = machines.coordinators(&ALL, &["--await-conversion"]);
+    let waiting = machines.coordinators(&ALL, &[&name, "--await-conversion"]);
     waiting.iter().for_each(|coordinator| await_output(coordinator, "waiting on"));
     for _ in 0..2 {
         assert!(succeed(&mut convert()).contains("5 coordinators now have the updates"));
     }
     drop(waiting);
-    let running = (machines.coordinators(&ALL, &[]), machines.others(&[]));
-    // This client has seen the old logs, and would notice another identity or an earlier position.
-    extend_and_check(&client, 2).await;
+    let running = (machines.coordinators(&ALL, &[&name]), machines.others(&[&name]));
+    sample.assert_resumed(&machines.client()).await;
     assert!(machines.ask(&["verify"]).contains("is exact"));
     drop(running);
 

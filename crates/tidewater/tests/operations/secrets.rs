@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_client::{Client, Credentials, Error, Wanted};
 use tidewater_harness::{PATIENCE, Process};
 
-use crate::roles::{Site, await_output};
+use crate::roles::Site;
 use crate::{assert_refused, tidewater};
 
 /// Answers every request with this status and these headers, until the tests end. Returns its URL.
@@ -63,7 +63,7 @@ fn a_badly_written_property_is_named_by_its_line_alone() {
         "sasl.mechanism=hunter2\nsecurity.protocol=SASL_PLAINTEXT",
     ] {
         fs::write(site.folder.path().join("login"), format!("# Kafka\n{line}")).unwrap();
-        let mut command = site.command(&["coordinator", "--log=kafka://127.0.0.1:1?properties=login"]);
+        let mut command = site.command(&["convert", "--from=kafka://127.0.0.1:1?properties=login"]);
         let mut process = Process::spawn(command.current_dir(&site.folder));
         assert!(!process.wait().success());
         let output = process.output();
@@ -97,22 +97,12 @@ fn a_password_may_look_like_the_name_of_a_property() {
 }
 
 #[test]
-fn a_node_warns_of_a_plain_kafka_beyond_loopback() {
-    let site = Site::new("");
-    await_output(&site.start(&["coordinator", "--log=kafka://kafka.invalid:9092"]), "without TLS");
-}
-
-#[test]
-fn the_samples_reach_kafka_by_a_login_and_keep_their_secrets_private() {
+fn the_samples_reach_the_log_by_mutual_tls_and_keep_their_secrets_private() {
     for sample in [
         include_str!("../../../../deploy/tidewater.toml"),
         include_str!("../../../../deploy/kubernetes/tidewater.toml"),
     ] {
-        let on_kafka = Vec::from_iter(sample.lines().filter(|line| line.contains("log = \"kafka://")));
-        assert!(!on_kafka.is_empty() && on_kafka.iter().all(|line| line.contains("?properties=")), "{on_kafka:?}");
-        // The only other log that a sample may have is reached under the nodes' own mutual TLS.
-        let has = |start: &str| sample.lines().any(|line| line.starts_with(start));
-        assert!(has("log = \"kafka://") || (has("log = \"replicated\"") && has("node_certificate = ")));
+        assert!(!sample.contains("log = ") && sample.lines().any(|line| line.starts_with("node_certificate = ")));
     }
     let steps = include_str!("../../../../deploy/README.md").lines().filter(|line| line.starts_with("    "));
     let copies = Vec::from_iter(steps.filter(|line| line.contains("/etc/tidewater/environment")));

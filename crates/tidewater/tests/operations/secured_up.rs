@@ -1,8 +1,6 @@
 //! `up` keeps a cluster secured, however that was asked for.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -115,17 +113,17 @@ async fn the_audit_log_is_where_the_settings_say() {
 
 /// The disk that is lost makes all the mending get past the TLS too.
 #[tokio::test]
-async fn once_it_has_tokens_its_kafka_answers_no_stranger() {
-    let (premises, options) = (Premises::new(), ["--workers=1", "--log=kafka"]);
+async fn once_it_has_tokens_its_seats_answer_no_stranger() {
+    let (premises, options) = (Premises::new(), ["--workers=1", "--coordinators=5"]);
     let mut cluster = Cluster::start(BINARY, &options);
     extend_and_check(&cluster.client(), 0).await;
     let min_superstep = cluster.client().status(Wanted::LATEST).await.unwrap().superstep;
-    let (nodes, lost) = (cluster.nodes(), cluster.node("broker-0"));
+    let (nodes, lost) = (cluster.nodes(), cluster.node("coordinator-0"));
     cluster.crash();
     wait_for("the nodes to die", || (!nodes.iter().any(is_alive)).then_some(()));
     fs::remove_dir_all(&lost.dir).unwrap();
 
-    let settings = premises.join("kafka.toml");
+    let settings = premises.join("tokens.toml");
     fs::write(&settings, format!("[gateway]\ntokens = {:?}", premises.join("tokens"))).unwrap();
     cluster.resume(&[&options[..], &["--config", settings.to_str().unwrap()]].concat());
     let credentials = Credentials { token: Some(premises.token.clone()), authorities: None };
@@ -134,16 +132,8 @@ async fn once_it_has_tokens_its_kafka_answers_no_stranger() {
     // This client does not remember what the other saw, and supersteps may not have been numbered anew.
     client.status(Wanted { min_superstep, ..Wanted::LATEST }).await.unwrap();
 
-    let first_port: u16 = cluster.gateways()[0].rsplit(':').next().unwrap().parse().unwrap();
-    (first_port + 10..first_port + 18).for_each(assert_answers_no_stranger);
-}
-
-/// Asks which versions of the protocol it speaks, which Kafka tells anyone whom it admits.
-fn assert_answers_no_stranger(port: u16) {
-    let mut stream = wait_for("Kafka to listen", || TcpStream::connect(("127.0.0.1", port)).ok());
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    drop(stream.write_all(&[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 255, 255]));
-    let mut first = [0];
-    let is_answered = stream.read(&mut first).is_ok_and(|count| count > 0);
-    assert!(!is_answered || first == [21], "port {port} gave something other than an alert of TLS");
+    let mut stranger: toml::Table = fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
+    stranger.retain(|section, _| section == "cluster");
+    let log = tidewater::open_host(&stranger.try_into().unwrap(), None).unwrap().updates;
+    assert!(log.end_hint().await.is_err() && log.seats().await.unwrap().iter().all(|seat| !seat.answers));
 }

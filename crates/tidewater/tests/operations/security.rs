@@ -70,11 +70,6 @@ fn tokens_need_every_other_way_in_closed_or_insistence() {
     let (security, tokens) = (certificates(keys.path()), keys.path().join("tokens"));
     std::fs::write(&tokens, "").unwrap();
     let (open, closed) = (format!("tokens = {tokens:?}"), format!("tokens = {tokens:?}\n{security}"));
-    let kafka = |properties: &str| {
-        let file = keys.path().join(properties.len().to_string());
-        std::fs::write(&file, properties).unwrap();
-        format!("--log=kafka://127.0.0.1:1?properties={}", file.display())
-    };
     // A node that is let through says so, and then the refusal is waited for no longer.
     let assert_says_first = |command: &mut std::process::Command, expected: &str| {
         let process = Process::spawn(command);
@@ -82,8 +77,7 @@ fn tokens_need_every_other_way_in_closed_or_insistence() {
         let output = process.output();
         assert!(output.lines().next().unwrap().contains(expected), "{output}");
     };
-    let (no_tls, no_login) =
-        ("error: tokens keep nobody out without mutual", "error: tokens keep nobody out without a");
+    let no_tls = "error: tokens keep nobody out without mutual";
 
     let bare = Site::new("");
     assert_says_first(bare.command(&["gateway"]).env("TIDEWATER_TOKENS", &tokens), no_tls);
@@ -91,16 +85,8 @@ fn tokens_need_every_other_way_in_closed_or_insistence() {
         let (open, closed) = (Site::new(&open), Site::new(&closed));
         assert_says_first(&mut open.command(&[role]), no_tls);
         await_output(&open.start(&[role, "--insecure"]), "listening on");
-        for anonymous in ["", "security.protocol=SSL"] {
-            assert_says_first(&mut closed.command(&[role, &kafka(anonymous)]), no_login);
-        }
+        await_output(&closed.start(&[role]), "listening on");
     }
-    let site = Site::new(&closed);
-    let login = kafka("security.protocol=SASL_SSL\nsasl.mechanism=PLAIN\nsasl.username=ann\nsasl.password=open");
-    await_output(&site.start(&["worker", &login]), "listening on");
-
-    let mut up = tidewater(&["up", "--dir=cluster", &kafka(""), &format!("--port={}", site.ports.at(0))]);
-    assert_says_first(up.env("TIDEWATER_TOKENS", &tokens).current_dir(&site.folder), no_login);
 }
 
 #[tokio::test]

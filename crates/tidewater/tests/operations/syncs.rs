@@ -34,10 +34,11 @@ fn up_syncs_its_settings_and_knows_its_kafka_though_the_note_of_that_is_empty() 
     let arguments = ["up", "--dir=own", "--workers=1", &format!("--port={}", site.ports.at(0))];
     let mut up = Process::spawn(&mut site.command_with_library(&arguments, LIBRARY));
     await_output(&up, "the console is at");
-    assert_synced(&up, &["/own/tidewater.toml", "/own/data/log-kind"]);
+    assert_synced(&up, &["/own/tidewater.toml", "/own/data/seats.toml", "/own/data/log-kind"]);
     up.stop();
 
     let folder = site.folder.path().join("own");
     fs::write(folder.join("data/log-kind"), "").and_then(|()| fs::create_dir(folder.join("kafka"))).unwrap();
-    crate::assert_refused(&mut site.command(&arguments), "--log kafka");
+    let mut up = Process::spawn(&mut site.command(&arguments));
+    assert!(!up.wait().success() && up.output().contains("of the brokers in"));
 }

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use tidewater_client::Wanted;
-use tidewater_harness::{Cluster, Node, Ports, Process, wait_for};
+use tidewater_harness::{Cluster, Node, Ports, wait_for};
 
 use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater, write};
 
@@ -15,7 +15,7 @@ pub fn is_alive(node: &Node) -> bool {
 async fn an_empty_cluster_answers_and_says_what_it_is() {
     let mut cluster = Cluster::start(BINARY, &["--workers", "3", "--spares", "1"]);
     assert_eq!(cluster.client().status(Wanted::LATEST).await.unwrap().value.vertices, 0);
-    assert!(cluster.supervisor().output().contains("one copy on one machine"));
+    assert!(cluster.supervisor().output().contains("not the loss of this disk"));
 
     let nodes = cluster.nodes();
     let count = |role| nodes.iter().filter(|node| node.role == role).count();
@@ -136,14 +136,14 @@ async fn a_changed_window_is_shown_and_harms_nothing() {
 async fn a_log_that_lost_updates_is_shown() {
     let mut cluster = Cluster::start(BINARY, &["--workers", "2"]);
     extend_and_check(&cluster.client(), 0).await;
+    wait_for("a checkpoint", || cluster.dir().join("data/store/checkpoints").exists().then_some(()));
     assert!(cluster.supervisor().stop().success());
-    std::fs::remove_dir_all(cluster.dir().join("data/log/updates")).unwrap();
-    cluster.resume(&["--workers", "2"]);
-    let words = "the cluster has halted: the update log is not what it was";
-    wait_for("a halt", || cluster.supervisor().output().contains(words).then_some(()));
-    let once = cluster.client().with_patience(std::time::Duration::ZERO);
-    let refusal = once.status(Wanted::LATEST).await.unwrap_err();
-    assert!(refusal.to_string().contains(words), "{refusal}");
+    for seat in ["0", "1", "2"].map(|number| cluster.dir().join(format!("data/coordinator-{number}/log"))) {
+        let files = std::fs::read_dir(seat).unwrap().flatten();
+        let of_updates = files.filter(|file| file.file_name().to_string_lossy().starts_with("updates"));
+        of_updates.for_each(|file| std::fs::remove_file(file.path()).unwrap());
+    }
+    assert_stops(&mut cluster, &["--workers", "2"], "have lost it");
 }
 
 #[track_caller]
@@ -156,47 +156,26 @@ fn assert_stops(cluster: &mut Cluster, options: &[&str], reason: &str) {
 }
 
 #[tokio::test]
-async fn kafka_dies_with_the_supervisor_and_resumes_without_one_disk() {
-    let options = ["--workers", "2", "--log", "kafka"];
+async fn five_seats_die_with_the_supervisor_and_resume_without_one_disk() {
+    let options = ["--workers", "2", "--coordinators", "5"];
     let mut cluster = Cluster::start(BINARY, &options);
     let client = cluster.client();
     extend_and_check(&client, 0).await;
-    let nodes = cluster.nodes();
-    let count = |role| nodes.iter().filter(|node| node.role == role).count();
-    assert_eq!([count("controller"), count("broker")], [3, 5]);
+    assert_eq!(cluster.coordinators().len(), 5);
 
-    let victim = cluster.node("broker-0");
+    let victim = cluster.node("coordinator-0");
     victim.kill();
     cluster.successor(&victim);
     extend_and_check(&client, 1).await;
 
     let nodes = cluster.nodes();
-    cluster.node("broker-1").freeze();
+    cluster.node("coordinator-1").freeze();
     cluster.crash();
     wait_for("the nodes to die", || (!nodes.iter().any(is_alive)).then_some(()));
     std::fs::remove_dir_all(&victim.dir).unwrap();
-    // With no checkpoint, everything must come from Kafka.
+    // With no checkpoint, everything must come from the log.
     std::fs::remove_dir_all(cluster.dir().join("data/store")).unwrap();
     std::fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.resume(&options);
     extend_and_check(&client, 2).await;
-}
-
-#[tokio::test]
-async fn a_name_in_the_settings_does_not_win_it_the_kafka_of_a_namesake() {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
-    let settings = folder.path().join("named.toml");
-    std::fs::write(&settings, "[cluster]\nname = 'calls'").unwrap();
-    let options = ["--workers=1", "--checkpoint-interval=100ms", "--config", settings.to_str().unwrap()];
-    let cluster = Cluster::start(BINARY, &[&options[..], &["--log=kafka"]].concat());
-    extend_and_check(&cluster.client(), 0).await;
-
-    let written: toml::Table = std::fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
-    let (log, port) = (written["cluster"]["log"].as_str().unwrap(), ports.at(0).to_string());
-    let mut command = tidewater(&["up", "--dir=namesake", "--programs=fraud", "--port", &port, "--log", log]);
-    let mut namesake = Process::spawn(command.args(options).current_dir(&folder));
-    let has_started = || folder.path().join("namesake/cluster.json").exists();
-    wait_for("the namesake to end or start", || (namesake.ended().is_some() || has_started()).then_some(()));
-    assert!(!has_started() && namesake.output().contains("a cluster of the same name"), "{}", namesake.output());
-    extend_and_check(&cluster.client(), 1).await;
 }

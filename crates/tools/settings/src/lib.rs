@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 pub use model_file::read_model_file;
-pub use seats::SEATS_FOR_THREE_COPIES;
+pub use seats::{LogPlace, SEATS_FOR_THREE_COPIES};
 pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read_model_option};
 use serde::{Deserialize, Serialize};
 use tidewater_command::fatal::fatal;

@@ -1,13 +1,25 @@
 //! Which coordinators hold the seats of a replicated log.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, anyhow, ensure};
 use tidewater_command::fatal::fatal;
 use tidewater_host::Address;
+use tidewater_storage::{LogLabel, LogSpec};
 
 use crate::{Cluster, Settings, required};
 
 /// With so many seats a write is acknowledged on three disks, and any two may be away.
 pub const SEATS_FOR_THREE_COPIES: usize = 5;
+
+/// Where the seats of a cluster's log are kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LogPlace {
+    /// One in each coordinator's `dir`.
+    Coordinators(LogLabel),
+    /// All in a folder that the nodes of one machine share.
+    Folder(PathBuf),
+}
 
 impl Settings {
     /// Whether a gateway compresses what it appends to a replicated log. On one machine there is no link to spare, and
@@ -19,6 +31,19 @@ impl Settings {
 }
 
 impl Cluster {
+    /// Fails if `log` still names Kafka.
+    pub fn log_place(&self) -> Result<LogPlace> {
+        match self.log.as_deref() {
+            None => Ok(LogPlace::Coordinators(LogLabel::default())),
+            Some(LogSpec::Replicated(label)) => Ok(LogPlace::Coordinators(label.clone())),
+            Some(LogSpec::Folder(folder)) => Ok(LogPlace::Folder(folder.clone())),
+            Some(LogSpec::Kafka(kafka)) => Err(fatal(anyhow!(
+                "the coordinators now keep the log, and `log` still names {kafka}. Stop every node, take `log` out, list \
+                 five coordinators, and move the records to them with `tidewater convert`; see docs/log.md"
+            ))),
+        }
+    }
+
     /// The address of each seat. A seat's number is its coordinator's place in the list.
     pub fn seats(&self) -> Result<Vec<Address>> {
         let listed = required(&self.coordinators, "cluster", "coordinators")?;
@@ -47,7 +72,7 @@ impl Cluster {
         let count = seats.len();
         ensure!(
             [1, 3, SEATS_FOR_THREE_COPIES].contains(&count),
-            "a replicated log needs five coordinators, or else three or one, and `coordinators` lists {count}"
+            "the log needs five coordinators, or else three or one, and `coordinators` lists {count}"
         );
         let repeated = (1..count).find(|&seat| seats[..seat].contains(&seats[seat]));
         if let Some(seat) = repeated {

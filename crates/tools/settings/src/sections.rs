@@ -34,10 +34,11 @@ pub struct Cluster {
     /// Where all the coordinators listen
     #[arg(long, env = "TIDEWATER_COORDINATORS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub coordinators: Option<Vec<Written<Endpoint>>>,
-    /// Where updates are kept: replicated (by the coordinators), kafka://HOST:PORT,... or, on one machine, a folder
+    /// Leave it out, and each coordinator keeps a copy of the log in its `dir`. Give replicated://LABEL for new logs beside
+    /// those, or, on one machine, a folder that is to have all copies
     #[arg(long, env = "TIDEWATER_LOG")]
     pub log: Option<Written<LogSpec>>,
-    /// Allow a replicated log on fewer than five coordinators, which acknowledge a write with fewer than three copies
+    /// Allow fewer than five coordinators, which acknowledge a write with fewer than three copies
     #[arg(long, env = "TIDEWATER_FEWER_COPIES", num_args = 0, default_missing_value = "true")]
     pub fewer_copies: Option<bool>,
     /// Where checkpoints are kept: s3://BUCKET/PREFIX or a folder that all nodes share

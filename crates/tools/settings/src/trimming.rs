@@ -6,10 +6,10 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use tidewater_storage::{LogSpec, StoreSpec};
+use tidewater_storage::StoreSpec;
 
-use super::Settings;
 use super::values::Period;
+use super::{LogPlace, Settings};
 
 /// Long enough to outlast most mishaps with the store, and at 200,000 updates a second under 20 GB of log.
 pub const DEFAULT_TRIM_AFTER: Duration = Duration::from_secs(3600);
@@ -68,20 +68,14 @@ impl Settings {
     }
 
     fn doubt_about_store(&self) -> Option<&'static str> {
-        match (self.cluster.log.as_deref()?, self.cluster.store.as_deref()?) {
-            // That log is one copy, and no store has fewer.
-            (LogSpec::Folder(_), _) => None,
-            (LogSpec::Replicated(_), _) if self.cluster.promises_one_disk() => None,
-            (_, store) if store.spans_zones() => None,
-            (LogSpec::Replicated(_), StoreSpec::Folder(_)) => {
-                Some("the coordinators keep several copies, and a folder may be only one")
-            }
-            (LogSpec::Replicated(_), _) => {
+        let is_in_folder = matches!(self.cluster.log_place(), Ok(LogPlace::Folder(_)));
+        match self.cluster.store.as_deref()? {
+            // That log is on one disk, and no store is on fewer.
+            _ if is_in_folder || self.cluster.promises_one_disk() => None,
+            store if store.spans_zones() => None,
+            StoreSpec::Folder(_) => Some("the coordinators keep several copies, and a folder may be only one"),
+            StoreSpec::S3 { .. } => {
                 Some("the coordinators keep several copies, and it is not known how many this bucket keeps, or where")
-            }
-            (LogSpec::Kafka(_), StoreSpec::Folder(_)) => Some("Kafka keeps three copies, and a folder may be only one"),
-            (LogSpec::Kafka(_), _) => {
-                Some("Kafka keeps three copies, and it is not known how many this bucket keeps, or where")
             }
         }
     }
@@ -99,9 +93,9 @@ mod tests {
         };
         let own_server = "s3://bucket?endpoints=http://s3:8333";
         assert!(trims("/log", "/store", "") && trims("/log", own_server, ""));
-        assert!(trims("kafka://k:9092", "s3://bucket?endpoints=https://s3.eu-west-2.amazonaws.com", ""));
-        assert!(!trims("kafka://k:9092", "/store", "") && !trims("kafka://k:9092", own_server, ""));
-        assert!(trims("kafka://k:9092", "/store", "trim_after = '2d'"));
+        assert!(trims("replicated", "s3://bucket?endpoints=https://s3.eu-west-2.amazonaws.com", ""));
+        assert!(!trims("replicated", "/store", "") && !trims("replicated", own_server, ""));
+        assert!(trims("replicated", "/store", "trim_after = '2d'"));
         assert!(!trims("/log", "/store", "trim_after = 'never'"));
     }
 
@@ -124,14 +118,14 @@ mod tests {
             let text = format!("[cluster]\nlog = '{log}'\nstore = '/store'\n{gateway}\n[engine]\n{engine}");
             Settings::parse(&text).unwrap().are_imports_in_store_only()
         };
-        assert!(lack_it("/log", "") && lack_it("kafka://k:9092", "trim_after = '2d'"));
-        assert!(!lack_it("kafka://k:9092", "") && !lack_it("/log", "trim_after = 'never'"));
+        assert!(lack_it("/log", "") && lack_it("replicated", "trim_after = '2d'"));
+        assert!(!lack_it("replicated", "") && !lack_it("/log", "trim_after = 'never'"));
     }
 
     #[test]
     fn only_s3s_own_hosts_count_and_only_with_a_bucket_that_spans_zones() {
         let trims = |bucket: &str, host: &str| {
-            let text = format!("[cluster]\nlog = 'kafka://k:9092'\nstore = 's3://{bucket}?endpoints=https://{host}'");
+            let text = format!("[cluster]\nlog = 'replicated'\nstore = 's3://{bucket}?endpoints=https://{host}'");
             Settings::parse(&text).unwrap().trim_after().is_some()
         };
         for host in [

@@ -1,4 +1,4 @@
-"""The log never changes, and takes nothing without three brokers."""
+"""The log never changes, and takes nothing without three coordinators."""
 
 from bisect import bisect_right
 
@@ -46,9 +46,9 @@ def _frames(content):
 
 
 def replicas(history, verdict):
-    """Nothing is both sent and acknowledged while three of the five brokers are frozen."""
-    frozen = [fault for fault in history.faults if fault["role"] == "broker" and fault["fault"].startswith("freeze")]
+    """Nothing is both sent and acknowledged while three of the five coordinators are frozen."""
+    frozen = [fault for fault in history.faults if fault["role"] == "coordinator" and fault["fault"].startswith("freeze")]
     for write in history.events["write"]:
         start, end = history.unix(write["start"]), history.unix(write["end"])
         if len({fault["machine"] for fault in frozen if fault["start"] < start and end < fault["end"]}) >= 3:
-            verdict.expect("replicas", write["status"] != 200, write, "acknowledged while two brokers were left")
+            verdict.expect("replicas", write["status"] != 200, write, "acknowledged while two coordinators were left")

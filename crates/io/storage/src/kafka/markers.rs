@@ -10,8 +10,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use tidewater_host::LogError;
 
-use super::failover::contact_all_brokers;
-use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
+use super::{Context, QUESTION_LIMIT, contact_all_brokers, misconfigured, unavailable};
 
 /// A broker sends the first batch whatever its size, and the library fetches no more while that one is unread.
 const ONE_BATCH: [(&str, &str); 3] =

@@ -19,12 +19,12 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
-use super::failover::{SILENCE_LIMIT, contact_all_brokers};
-use super::leader_search::{LeaderNews, LeaderSearch, Wait};
 use super::markers::{is_marker, offset_reached};
-use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
+use super::{Context, QUESTION_LIMIT, contact_all_brokers, misconfigured, unavailable};
 use crate::tail::Cursor;
 
+/// How long a reader may get nothing from its leader before it turns to the others.
+const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 const FETCH_BYTES_MAX: usize = 256 << 10;
 /// How long leaders must go on denying a record before a reader gives up. A deposed one may deny it for longer.
 const DENIAL_LIMIT: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ const DENIAL_LIMIT: Duration = Duration::from_secs(10);
 const SECOND_OPINIONS: usize = 4;
 const OPINION_PAUSE: Duration = Duration::from_millis(250);
 
-/// A leader whose index is damaged passes over records that it has. Its keeper finds that sooner than this, and another leads.
+/// A leader whose index is damaged passes over records that it has. Another may lead sooner than this.
 const GAP_LIMIT: Duration = Duration::from_secs(60);
 
 /// When a process's readers of one log first met each gap, by its last position. One reader may not last as long.
@@ -49,47 +49,27 @@ impl Gaps {
 pub(super) struct KafkaCursor {
     config: ClientConfig,
     topic: String,
-    leader_news: LeaderNews,
     gaps: Gaps,
     /// The last position that the reader has, or did not want.
     delivered: Position,
     /// The last record that a broker has sent. Only markers lie between it and `delivered`.
     last_record: Option<Entry>,
-    connection: Option<Connection>,
+    consumer: Option<BaseConsumer<Context>>,
     /// When brokers began to say that the log ends before our place, and when one last did.
     denied: Option<(Instant, Instant)>,
     /// An error met while there were still records to hand out.
     deferred: Option<KafkaError>,
 }
 
-struct Connection {
-    consumer: Arc<BaseConsumer<Context>>,
-    search: LeaderSearch,
-    /// The wait for the next record, if a fetch has ended without one.
-    wait: Option<Wait>,
-}
-
 impl KafkaCursor {
-    pub fn new(config: ClientConfig, topic: String, leader_news: LeaderNews, gaps: Gaps, delivered: Position) -> Self {
-        Self {
-            config,
-            topic,
-            leader_news,
-            gaps,
-            delivered,
-            last_record: None,
-            connection: None,
-            denied: None,
-            deferred: None,
-        }
+    pub fn new(config: ClientConfig, topic: String, gaps: Gaps, delivered: Position) -> Self {
+        Self { config, topic, gaps, delivered, last_record: None, consumer: None, denied: None, deferred: None }
     }
 
-    fn connect(&self) -> Result<Connection, LogError> {
+    fn connect(&self) -> Result<BaseConsumer<Context>, LogError> {
         let consumer: BaseConsumer<_> = self.config.create_with_context(Context::default()).map_err(misconfigured)?;
         self.seek(&consumer)?;
-        let consumer = Arc::new(consumer);
-        let search = LeaderSearch::start(&consumer, |consumer| consumer.client(), &self.topic, &self.leader_news);
-        Ok(Connection { consumer, search, wait: None })
+        Ok(consumer)
     }
 
     fn seek(&self, consumer: &BaseConsumer<Context>) -> Result<(), LogError> {
@@ -199,8 +179,7 @@ impl Cursor for KafkaCursor {
         };
 
         // Every way out of here but the last drops the consumer, so that the next call makes a new one.
-        let Connection { consumer, search, wait } = self.connection.take().map_or_else(|| self.connect(), Ok)?;
-        let wait = wait.unwrap_or_else(|| search.begin_wait());
+        let consumer = self.consumer.take().map_or_else(|| self.connect(), Ok)?;
         if let Some(error) = self.deferred.take() {
             match error.rdkafka_error_code() {
                 // The library finds another broker by itself.
@@ -220,7 +199,7 @@ impl Cursor for KafkaCursor {
         if entries.is_empty() {
             contact_all_brokers(consumer.client());
         }
-        self.connection = Some(Connection { consumer, search, wait: entries.is_empty().then_some(wait) });
+        self.consumer = Some(consumer);
         Ok(entries)
     }
 }
@@ -240,8 +219,7 @@ mod tests {
         let refusals = vec![RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 10_000];
         kafka.request_errors(RDKafkaApiKey::FindCoordinator, &refusals);
         let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
-        let mut cursor =
-            KafkaCursor::new(spec.consumer_config(), "log".into(), LeaderNews::default(), Gaps::default(), 0);
+        let mut cursor = KafkaCursor::new(spec.consumer_config(), "log".into(), Gaps::default(), 0);
         let is_refusal = |it: &KafkaError| it.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed);
         let began = Instant::now();
         while !cursor.deferred.as_ref().is_some_and(is_refusal) {

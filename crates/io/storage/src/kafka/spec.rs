@@ -2,20 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::net::SocketAddr;
 use std::str::FromStr;
-use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
-use tidewater_host::LogError;
 
-use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
+use crate::OpenError;
 
-/// The largest batch of records, with Kafka's own framing.
-pub(super) const BATCH_BYTES_MAX: usize = RECORD_BYTES_MAX + (64 << 10);
-const REFRESH_KEY: &str = "topic.metadata.refresh.interval.ms";
-const LINGER_KEY: &str = "linger.ms";
 /// An empty value stands for the library's default.
 const SASL_MECHANISMS: [&str; 6] = ["", "GSSAPI", "PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER"];
 
@@ -28,7 +21,7 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
     ("socket.timeout.ms", "1500"),
     ("socket.connection.setup.timeout.ms", "1000"),
     ("api.version.request.timeout.ms", "1000"),
-    (REFRESH_KEY, "500"),
+    ("topic.metadata.refresh.interval.ms", "500"),
     // Left alone, this would be three of those intervals, and one slow answer would empty the cache.
     ("metadata.max.age.ms", "60000"),
     ("retry.backoff.ms", "20"),
@@ -37,19 +30,7 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
     ("reconnect.backoff.max.ms", "500"),
 ];
 
-/// It lingers just long enough for records that are handed over together to share a request.
-const PRODUCER: &[(&str, &str)] = &[(LINGER_KEY, "0.5"), ("request.timeout.ms", "1000")];
-
-const PRODUCER_FIXED: &[(&str, &str)] = &[
-    ("acks", "all"),
-    ("enable.idempotence", "true"),
-    // With several requests in flight, some acknowledgements after a fault name no offset.
-    ("max.in.flight", "1"),
-    // When the library gives up on a record, it sends the rest of that batch as new, though Kafka may have them. They
-    // would be in the log before the positions that their writers are told. So it never does.
-    ("message.timeout.ms", "0"),
-    ("retries", "2147483647"),
-];
+const PRODUCER_FIXED: &[(&str, &str)] = &[("acks", "all"), ("enable.idempotence", "true")];
 
 /// The library's other names for settings. It also takes any setting of a topic with `topic.` before its name.
 const ALIASES: &[(&str, &str)] = &[
@@ -95,7 +76,7 @@ const CONSUMER_FIXED: &[(&str, &str)] = &[
 pub struct KafkaSpec {
     /// Some of its brokers, separated by commas.
     pub brokers: String,
-    /// The topics are `PREFIX-updates` and `PREFIX-control`. It is `tidewater` unless given.
+    /// An earlier release's logs are the topics `PREFIX-updates` and `PREFIX-control`. It is `tidewater` unless given.
     pub prefix: String,
     /// Further librdkafka properties, for TLS and SASL above all. The file has one `KEY=VALUE` on each line.
     pub properties: BTreeMap<String, String>,
@@ -112,62 +93,14 @@ impl KafkaSpec {
         self.config(CONSUMER, CONSUMER_FIXED)
     }
 
-    /// Settings for a producer whose acknowledgements mean that a record is durable. It never gives up on one.
+    /// Settings for a producer whose acknowledgements mean that a record is durable.
     pub fn producer_config(&self) -> ClientConfig {
-        let mut config = self.config(PRODUCER, PRODUCER_FIXED);
-        config.set("message.max.bytes", BATCH_BYTES_MAX.to_string());
-        // The log's end is asked through a producer, and must not stop short at an open transaction.
-        config.set("isolation.level", "read_uncommitted");
-        config.set("queue.buffering.max.kbytes", (QUEUED_BYTES_MAX >> 10).to_string());
-        config
-    }
-
-    /// Whether what is sent to it leaves this machine without TLS.
-    pub fn is_exposed(&self) -> bool {
-        let has_tls = self.properties.get("security.protocol").is_some_and(|it| it.to_lowercase().ends_with("ssl"));
-        let is_local = |broker: &str| {
-            broker.starts_with("localhost:") || broker.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
-        };
-        !has_tls && !self.brokers.split(',').all(is_local)
-    }
-
-    /// Whether clients prove who they are. If these need not, nor need anyone else.
-    pub fn has_login(&self) -> bool {
-        let certificates = ["ssl.certificate.location", "ssl.certificate.pem", "ssl.keystore.location"];
-        match self.properties.get("security.protocol").map(|it| it.to_lowercase()).as_deref() {
-            Some("sasl_ssl" | "sasl_plaintext") => true,
-            Some("ssl") => certificates.iter().any(|&key| self.properties.contains_key(key)),
-            _ => false,
-        }
-    }
-
-    /// Makes the topics if they are not there, and checks that they can keep the promises.
-    ///
-    /// It blocks, and goes on trying for `patience` while Kafka is unavailable. Several processes may call it at once.
-    pub fn prepare(&self, patience: Duration) -> Result<(), LogError> {
-        super::topics::prepare(self, patience)
+        // A log's end is asked through a producer, and must not stop short at an open transaction.
+        self.config(&[], &[PRODUCER_FIXED, &[("isolation.level", "read_uncommitted")]].concat())
     }
 
     pub(super) fn topic(&self, name: &str) -> String {
         format!("{}-{name}", self.prefix)
-    }
-
-    /// Has the library ask who leads this often, unless the user has said how often. Every node has several clients,
-    /// and the brokers must answer them all.
-    pub(super) fn with_refresh(&self, mut config: ClientConfig, interval: Duration) -> ClientConfig {
-        if !self.properties.contains_key(REFRESH_KEY) {
-            config.set(REFRESH_KEY, interval.as_millis().to_string());
-        }
-        config
-    }
-
-    /// Has a producer send each record at once, unless the user has said otherwise. The library rounds any wait up to a
-    /// millisecond.
-    pub(super) fn without_linger(&self, mut config: ClientConfig) -> ClientConfig {
-        if !self.properties.contains_key(LINGER_KEY) {
-            config.set(LINGER_KEY, "0");
-        }
-        config
     }
 
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
@@ -197,7 +130,7 @@ impl FromStr for KafkaSpec {
     type Err = OpenError;
 
     fn from_str(text: &str) -> Result<Self, OpenError> {
-        let wrong = |why: String| OpenError::new(format!("the log {text:?}"), why);
+        let wrong = |why: String| OpenError::new(format!("{text:?}"), why);
         let (rest, file) = text.split_once("?properties=").map_or((text, None), |(rest, file)| (rest, Some(file)));
         let rest = rest.strip_prefix("kafka://").unwrap_or_default();
         let (brokers, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -250,27 +183,5 @@ pub fn explain(error: KafkaError) -> String {
     match error {
         KafkaError::ClientConfig(_, description, _, _) => description,
         other => other.to_string(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_users_own_linger_holds() {
-        let mut spec: KafkaSpec = "kafka://ash:9092".parse().unwrap();
-        assert_eq!(spec.without_linger(spec.producer_config()).get(LINGER_KEY), Some("0"));
-        spec.properties.insert(LINGER_KEY.into(), "3".into());
-        assert_eq!(spec.without_linger(spec.producer_config()).get(LINGER_KEY), Some("3"));
-    }
-
-    #[test]
-    fn a_users_own_refresh_interval_holds() {
-        let mut spec: KafkaSpec = "kafka://ash:9092".parse().unwrap();
-        let config = |spec: &KafkaSpec| spec.with_refresh(spec.producer_config(), Duration::from_secs(10));
-        assert_eq!(config(&spec).get(REFRESH_KEY), Some("10000"));
-        spec.properties.insert(REFRESH_KEY.into(), "300".into());
-        assert_eq!(config(&spec).get(REFRESH_KEY), Some("300"));
     }
 }

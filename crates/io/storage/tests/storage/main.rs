@@ -1,12 +1,11 @@
-//! One suite of promises for logs and one for stores, each run on a folder and on the real service.
+//! Stores, in a folder and on the real service, and the logs of earlier releases.
 #![cfg(test)]
 
 mod any_log;
 mod any_store;
 mod folder_log;
 mod folder_store;
-mod kafka_faults;
-mod kafka_log;
+mod kafka;
 mod mirror;
 mod s3_faults;
 mod s3_protocol;

@@ -1,15 +1,11 @@
 //! What tests against real servers share.
 
 use std::net::TcpListener;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tidewater_host::Log;
-use tidewater_kafka::{Jars, LocalKafka};
-use tidewater_storage::{KafkaSpec, LogSpec, open_log};
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Only a test that has already failed waits this long.
@@ -36,19 +32,6 @@ impl Site {
         let first_port = claim.local_addr().unwrap().port() + 1;
         Self { folder: tempfile::tempdir().unwrap(), first_port, _claim: claim, _turn: turn }
     }
-
-    /// Founds or resumes a Kafka cluster here.
-    pub async fn kafka(&self) -> (LocalKafka, KafkaSpec) {
-        let kafka = LocalKafka::start(self.folder.path(), self.first_port, Jars::fetch().unwrap()).unwrap();
-        until_whole(&kafka).await;
-        let spec: KafkaSpec = format!("kafka://{}", kafka.brokers()).parse().unwrap();
-        spec.prepare(PATIENCE).unwrap();
-        (kafka, spec)
-    }
-}
-
-pub fn updates(spec: &KafkaSpec) -> Arc<dyn Log> {
-    open_log(&LogSpec::Kafka(spec.clone()), "updates", &Handle::current()).unwrap()
 }
 
 pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
@@ -60,10 +43,6 @@ pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
     if started.elapsed() > Duration::from_millis(500) {
         println!("waited {:.1?} until {what}", started.elapsed());
     }
-}
-
-pub async fn until_whole(kafka: &LocalKafka) {
-    until("Kafka is whole", async || kafka.check().map(|()| kafka.is_whole()).unwrap()).await;
 }
 
 pub fn signal(pid: u32, signal: Signal) {

@@ -15,7 +15,7 @@ use tidewater_protocol::record_id::RecordId;
 ///
 /// Every acknowledged write is under the anchors of most witnesses, so it is enough to have heard most. Whoever has their
 /// folders also knows that the old cluster acknowledges no more.
-pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes]) -> Result<()> {
+pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes], needs_most: bool) -> Result<()> {
     let host = control.host();
     let of_disks = Vec::from_iter(notes.iter().filter_map(|note| Anchors::of_note(note)));
     let stored = persist(async || Anchors::list(&*host.store).await).await.context("cannot read the store")?;
@@ -27,7 +27,7 @@ pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes]) -
     let has_run = state.newest_epoch().is_some() && !state.enrolled_witnesses().is_empty();
     let (heard, listed) = (of_disks.iter().filter(|it| it.is_of_cluster(&state)).count(), state.witnesses().len());
     ensure!(
-        !has_run || heard >= listed.div_ceil(2),
+        !needs_most || !has_run || heard >= listed.div_ceil(2),
         "they had {listed} witnesses, and only {heard} of these coordinators' folders can tell how far they had come"
     );
     // Anchors have the cluster's positions, which go on from those of a backup that it was restored from.

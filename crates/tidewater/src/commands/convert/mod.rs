@@ -5,27 +5,33 @@
 
 mod anchors;
 mod draft;
+mod folder;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Entry, Host, Log, LogError, LogName, LogReader, PerLog};
+use tidewater_host::{Entry, Host, Log, LogError, LogName, LogReader, PerLog, RETRY_PAUSE};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::trial;
-use tidewater_settings::{self as settings, Settings, Written, required};
-use tidewater_storage::{LogLabel, LogSpec};
-use tokio::time::timeout;
+use tidewater_settings::{self as settings, LogPlace, Settings, Written};
+use tidewater_storage::{LogLabel, LogSpec, open_log};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::draft::Step;
 pub use self::draft::{Drafter, Target};
+pub use self::folder::convert_folder;
 use crate::node;
 
 const BATCH_BYTES: usize = 4 << 20;
 /// What a record counts for besides its bytes, so that a batch of empty ones ends too.
 const RECORD_OVERHEAD_BYTES: usize = 32;
+/// How long the old logs may take to answer at all.
+const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// How long the old logs may keep a record that they are known to have.
 const READ_LIMIT: Duration = Duration::from_secs(120);
 
@@ -33,8 +39,8 @@ const READ_LIMIT: Duration = Duration::from_secs(120);
 pub struct Arguments {
     /// The old logs, as `log` named them: kafka://HOST:PORT,... or a folder
     ///
-    /// Stop every node but Kafka. In the settings, list five coordinators, of which three are the old ones, and set
-    /// `log = "replicated"`. Start those five with --await-conversion, run this, and then start all nodes as usual.
+    /// Stop every node but Kafka. In the settings, list five coordinators, of which three are the old ones, and take
+    /// out `log`. Start those five with --await-conversion, run this, and then start all nodes as usual.
     #[arg(long, value_name = "LOG")]
     from: Written<LogSpec>,
     /// Write to a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each, in their order
@@ -48,30 +54,28 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { from, into, accept_loss, common }: Arguments) -> Result<()> {
-    let mut settings = common.resolve(Settings::default())?;
-    let LogSpec::Replicated(label) = (**required(&settings.cluster.log, "cluster", "log")?).clone() else {
-        bail!("the settings must be those that the cluster is to have; set `log = \"replicated\"` under [cluster]");
+    let settings = common.resolve(Settings::default())?;
+    let Ok(LogPlace::Coordinators(label)) = settings.cluster.log_place() else {
+        bail!("the settings must be those that the cluster is to have; take out `log` under [cluster]");
     };
     let seats = settings.cluster.seats()?;
     ensure!(into.is_empty() || into.len() == seats.len(), "give --into for each of the {} coordinators", seats.len());
-    match &*from {
+    if let LogSpec::Folder(folder) = &*from {
         // Opening it would make a blank one.
-        LogSpec::Folder(folder) => ensure!(folder.join("control").is_dir(), "there are no logs in {from}"),
-        LogSpec::Kafka(_) => node::prepare(&from, node::KAFKA_PATIENCE)?,
-        LogSpec::Replicated(_) => bail!("--from must be Kafka or a folder. For other seats, back up and restore"),
+        ensure!(folder.join("control").is_dir(), "there are no logs of an earlier release in {from}");
     }
-    settings.cluster.log = Some(from.clone());
-    let old = node::host(&settings, None)?;
-    let control = timeout(READ_LIMIT, Control::connect(&old)).await.context("the old logs take no records")??;
-    ensure!(control.read(|state| state.name().is_some() || state.term() > 0), "no cluster has run on {from}");
-    node::ensure_own_topics(&settings, &control).await?;
+    let old = old_host(&settings, &from)?;
+    ensure!(first_answer(&*old.control).await? > 0, "no cluster has run on {from}");
     let targets = match into.is_empty() {
         true => {
             seats.into_iter().map(|address| Target::Coordinator { address, network: old.network.clone() }).collect()
         }
         false => try_join_all(into.iter().map(|dir| Target::folder(dir, &label))).await?,
     };
-    let ends = convert(&old, &control, &targets, &label, accept_loss).await?;
+    let (name, witnesses) = (Some(node::logged_name(&settings)), Witnesses::InSeats);
+    let conversion =
+        Conversion { old: &old, name, witnesses, seats: &targets, label: &label, accepts_loss: accept_loss };
+    let ends = conversion.run().await?;
     println!("{} coordinators now have the updates to position {}.", targets.len(), ends.updates);
     println!("Start them without --await-conversion, and start the other nodes, all with these settings.");
     println!(
@@ -80,55 +84,106 @@ pub async fn run(Arguments { from, into, accept_loss, common }: Arguments) -> Re
     Ok(())
 }
 
-/// Copies the logs of the `old` host, which `control` follows, to each of the seats. Returns where they end.
-pub async fn convert(
-    old: &Host,
-    control: &Control,
-    seats: &[Target],
-    label: &LogLabel,
-    accepts_loss: bool,
-) -> Result<PerLog<Position>> {
-    let origin = getrandom::u64()? | 1;
-    let on_all = async |step: Step| try_join_all(seats.iter().map(|seat| seat.take(origin, step.clone()))).await;
-    let notes = on_all(Step::ShowAnchors).await?;
-    let (mut firsts, mut ends) = (PerLog::default(), PerLog::default());
-    for name in LogName::BOTH {
-        ends[name] = name.of(old).proven_end(trial(name)).await.with_context(|| cannot_read(name))?;
-        firsts[name] = first_kept(&**name.of(old), ends[name]).await.with_context(|| cannot_read(name))?;
-    }
-    match anchors::check(control, ends, &notes).await {
-        Err(error) if accepts_loss => tracing::warn!("taking the old logs as they are, though {error:#}"),
-        outcome => outcome.context(
-            "the old logs may lack acknowledged writes, so nothing is converted. Put back what is missing, run \
-             `tidewater rebuild` on the old settings, or give --accept-loss",
-        )?,
-    }
-
-    let begin = |seat| Step::Begin { label: label.as_str().into(), seat, seats: seats.len(), firsts };
-    try_join_all(seats.iter().enumerate().map(|(number, seat)| seat.take(origin, begin(number)))).await?;
-    for log in LogName::BOTH {
-        tracing::info!("copying positions {} to {} of {}", firsts[log], ends[log], describe(log));
-        let (mut reader, mut payloads, mut bytes) = (log.of(old).read_after(firsts[log] - 1), Vec::new(), 0);
-        for position in firsts[log]..=ends[log] {
-            let entry = next(&mut *reader).await.with_context(|| cannot_read(log))?;
-            ensure!(entry.position == position, "{} has no position {position}", describe(log));
-            bytes += entry.payload.len() + RECORD_OVERHEAD_BYTES;
-            payloads.push(entry.payload);
-            if bytes >= BATCH_BYTES || position == ends[log] {
-                on_all(Step::Append { log, payloads: std::mem::take(&mut payloads) }).await?;
-                bytes = 0;
-            }
+/// Where a log ends, once it says so. A Kafka that has just been started takes a while.
+async fn first_answer(log: &dyn Log) -> Result<Position> {
+    let deadline = Instant::now() + ANSWER_LIMIT;
+    loop {
+        match log.end_hint().await {
+            Err(LogError::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            outcome => return outcome.context("cannot reach the old logs"),
         }
     }
-    on_all(Step::Finish).await?;
-    for name in LogName::BOTH {
-        ensure_still(&**name.of(old), ends[name])
-            .await
-            .with_context(|| format!("cannot convert {}", describe(name)))?;
+}
+
+/// A world whose logs are an earlier release's.
+pub fn old_host(settings: &Settings, logs: &LogSpec) -> Result<Host> {
+    ensure!(
+        !matches!(logs, LogSpec::Replicated(_)),
+        "only Kafka or a folder is converted. For other seats, back up and restore"
+    );
+    let open = |name| open_log(logs, name, &Handle::current());
+    node::host_on(settings, open("updates")?, open("control")?)
+}
+
+/// Who can tell how far the old logs had come, besides the store.
+pub enum Witnesses {
+    /// Those whose folders the seats are given, which must be most.
+    InSeats,
+    /// The notes of as many as are at hand.
+    Some(Vec<Bytes>),
+}
+
+/// A copy of some logs to each seat.
+pub struct Conversion<'a> {
+    pub old: &'a Host,
+    /// What their cluster must be called, if they could be another's.
+    pub name: Option<String>,
+    pub witnesses: Witnesses,
+    pub seats: &'a [Target],
+    pub label: &'a LogLabel,
+    pub accepts_loss: bool,
+}
+
+impl Conversion<'_> {
+    /// Returns where the logs end.
+    pub async fn run(self) -> Result<PerLog<Position>> {
+        let (&Self { old, seats, label, .. }, origin) = (&self, getrandom::u64()? | 1);
+        let on_all = async |step: Step| try_join_all(seats.iter().map(|seat| seat.take(origin, step.clone()))).await;
+        let notes = on_all(Step::ShowAnchors).await?;
+        let (mut firsts, mut ends) = (PerLog::default(), PerLog::default());
+        for name in LogName::BOTH {
+            ends[name] = name.of(old).proven_end(trial(name)).await.with_context(|| cannot_read(name))?;
+            firsts[name] = first_kept(&**name.of(old), ends[name]).await.with_context(|| cannot_read(name))?;
+        }
+        self.check(ends, &notes).await?;
+
+        let begin = |seat| Step::Begin { label: label.as_str().into(), seat, seats: seats.len(), firsts };
+        try_join_all(seats.iter().enumerate().map(|(number, seat)| seat.take(origin, begin(number)))).await?;
+        for log in LogName::BOTH {
+            tracing::info!("copying positions {} to {} of {}", firsts[log], ends[log], describe(log));
+            let (mut reader, mut payloads, mut bytes) = (log.of(old).read_after(firsts[log] - 1), Vec::new(), 0);
+            for position in firsts[log]..=ends[log] {
+                let entry = next(&mut *reader).await.with_context(|| cannot_read(log))?;
+                ensure!(entry.position == position, "{} has no position {position}", describe(log));
+                bytes += entry.payload.len() + RECORD_OVERHEAD_BYTES;
+                payloads.push(entry.payload);
+                if bytes >= BATCH_BYTES || position == ends[log] {
+                    on_all(Step::Append { log, payloads: std::mem::take(&mut payloads) }).await?;
+                    bytes = 0;
+                }
+            }
+        }
+        on_all(Step::Finish).await?;
+        for name in LogName::BOTH {
+            let still = ensure_still(&**name.of(old), ends[name]).await;
+            still.with_context(|| format!("cannot convert {}", describe(name)))?;
+        }
+        on_all(Step::Clear).await?;
+        on_all(Step::Install).await?;
+        Ok(ends)
     }
-    on_all(Step::Clear).await?;
-    on_all(Step::Install).await?;
-    Ok(ends)
+
+    /// Makes sure that logs with these `ends` are this cluster's, and whole. `notes` are from the seats' folders.
+    async fn check(&self, ends: PerLog<Position>, notes: &[Bytes]) -> Result<()> {
+        let control = timeout(READ_LIMIT, Control::read_to(self.old, ends.control)).await;
+        let control =
+            control.context("the old control log does not answer")?.with_context(|| cannot_read(LogName::Control))?;
+        if let Some((logged, own)) = control.read(|state| state.name().map(String::from)).zip(self.name.as_ref()) {
+            node::ensure_same_name(&logged, own)?;
+        }
+        let checked = match &self.witnesses {
+            Witnesses::InSeats => anchors::check(&control, ends, notes, true).await,
+            Witnesses::Some(notes) => anchors::check(&control, ends, notes, false).await,
+        };
+        match checked {
+            Err(error) if self.accepts_loss => tracing::warn!("taking the old logs as they are, though {error:#}"),
+            outcome => outcome.context(
+                "the old logs may lack acknowledged writes, so nothing is converted. Put back what is missing, run the \
+                 earlier release's `tidewater rebuild`, or give --accept-loss",
+            )?,
+        }
+        Ok(())
+    }
 }
 
 /// The first position that has not been trimmed.
@@ -169,5 +224,5 @@ fn describe(log: LogName) -> &'static str {
 }
 
 fn cannot_read(log: LogName) -> String {
-    format!("cannot read {}. If it is damaged, run `tidewater rebuild` first", describe(log))
+    format!("cannot read {}. If it is damaged, run the earlier release's `tidewater rebuild` first", describe(log))
 }

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// The folder of a `tidewater up` that has been stopped. It needs no other option
     #[arg(long, conflicts_with_all = ["into", "witness"])]
     dir: Option<PathBuf>,
-    /// The new logs, which must be unused: kafka://HOST:PORT,.../PREFIX, a folder, or replicated://LABEL, for which the
+    /// The new logs, which must be unused: a folder, or replicated://LABEL, for which the
     /// coordinators must run with that --log and --log-only
     #[arg(long, value_name = "LOG", required_unless_present = "dir")]
     into: Option<Written<LogSpec>>,
@@ -54,10 +54,10 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     let Some(into) = into else { return up::rebuilt::prepare(&dir.unwrap_or_default(), accept_loss).await };
     let mut settings = common.resolve(Settings::default())?;
     let old_log = settings.cluster.log.replace(into.clone());
-    node::prepare(&into, node::KAFKA_PATIENCE)?;
     let is_old = old_log.as_deref() == Some(&*into);
     ensure!(!is_old, "--into must name other logs than `log` does: the old ones are left as they are");
-    let control = node::connect_to_new_logs(&settings).await?;
+    let logs = node::connect_to_new_logs(&settings).await?;
+    let control = logs.control.clone();
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 

@@ -2,9 +2,9 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log, the store, the coordinators' disks with any replicated log, the gateways' audit logs, a backup's settings, and how the cluster is secured |
+//! | `data/` | What cannot be replaced: the coordinators' copies of the log, the store, the gateways' audit logs, a backup's settings, and how the cluster is secured |
 //! | `past/` | The console's cases, and the snapshots that it reads |
-//! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
+//! | `data/log/`, `kafka/` | The logs of an earlier release, which are not needed once they have been converted |
 //! | `nodes/NAME/` | One worker's or gateway's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |
 //! | `tidewater.toml` | The settings that the nodes run with, rewritten at each start |
@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
@@ -88,20 +88,9 @@ impl Folder {
         }
     }
 
-    /// Binds the folder to one kind of log. On another, the cluster would start empty as if nothing were wrong.
-    pub fn insist_on_log(&self, kind: &str) -> Result<()> {
-        let (known, path) = (self.log_kind(), self.path.display());
-        ensure!(
-            known.is_empty() || known == kind,
-            "the cluster in {path} keeps its updates with --log {known}; give that again, or choose another --dir"
-        );
-        self.note_log_kind(kind)
-    }
-
-    /// Binds it to this kind, whatever it had.
-    pub fn note_log_kind(&self, kind: &str) -> Result<()> {
-        let is_noted = fs::read_to_string(self.join(LOG_KIND_FILE)).is_ok_and(|noted| noted == kind);
-        if is_noted { Ok(()) } else { self.replace_durably(LOG_KIND_FILE, kind) }
+    /// Binds it to its seats, whatever it had. An earlier release then refuses it.
+    pub fn note_replicated_log(&self) -> Result<()> {
+        self.replace_durably(LOG_KIND_FILE, "replicated")
     }
 }
 

@@ -2,14 +2,11 @@
 
 mod converted;
 mod folder;
-mod kafka;
-mod log;
 mod nodes;
 pub mod rebuilt;
 mod remembered;
 mod restored;
 pub mod scratch;
-mod seats;
 mod security;
 
 use std::convert::Infallible;
@@ -28,23 +25,19 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
 use tidewater_compute::cores::CoreKind;
-use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
-use tidewater_protocol::site::Site;
 use tidewater_records::Numbering;
 use tidewater_settings::{self as settings, Settings, Threads, Written, by_name};
-use tidewater_storage::{LogSpec, StoreSpec};
+use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use self::converted::Present;
+use self::converted::{Present, Surroundings};
 use self::folder::Folder;
-use self::log::{LogChoice, Surroundings};
-use self::nodes::{Addresses, COORDINATORS, Planner};
+use self::nodes::{Addresses, Planner};
 use self::rebuilt::Rebuilds;
-use self::seats::OwnSeats;
 use super::coordinator::FAILURE_TIMEOUT;
 use crate::node;
 use crate::supervisor::{RunningNodes, Supervisor, stop_requested};
@@ -71,18 +64,17 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1, default_value_if("zones", "3", "2"))]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=REPLICAS_MAX as i64))]
     replicas: u8,
-    /// With 3, the nodes pose as being in three zones, and there are two replicas unless --replicas is given. With
-    /// --log replicated or kafka, the cluster then survives the loss of any zone
+    /// With 3, the nodes pose as being in three zones, and there are two replicas unless --replicas is given. The
+    /// cluster then survives the loss of any zone
     #[arg(long, value_enum, default_value = "1")]
     zones: Zones,
     /// How many more stand by, to take the place of one that is lost
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4096))]
     spares: u32,
-    /// Where updates are kept: local (one copy in the folder), replicated (a copy with each coordinator, to which any other
-    /// is converted), kafka (started here) or kafka://HOST:PORT,...
-    #[arg(long, default_value = "local")]
-    log: LogChoice,
-    /// With --log replicated, three acknowledge a write once two have it, and five once three have
+    /// Earlier releases chose their log by this. `local` has no effect, and Kafka is refused
+    #[arg(long, hide = true, value_parser = former_log)]
+    log: Option<String>,
+    /// Each keeps a copy of the log. Three acknowledge a write once two have it, and five once three have
     /// [default: 3, or as many as keep the copies that the folder has]
     #[arg(long, value_enum)]
     coordinators: Option<Coordinators>,
@@ -130,6 +122,17 @@ enum Coordinators {
     Five = 5,
 }
 
+fn former_log(text: &str) -> Result<String, &'static str> {
+    match text {
+        "local" | "replicated" => Ok(text.into()),
+        _ if text.starts_with("kafka") => Err(
+            "the coordinators now keep the log. Leave --log out: `up` converts a folder that had Kafka by itself, and \
+             --coordinators 5 keeps three copies. On several machines, run `tidewater convert`",
+        ),
+        _ => Err("the coordinators keep the log; leave --log out"),
+    }
+}
+
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let mut stop = std::pin::pin!(stop_requested()?);
     let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
@@ -143,7 +146,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     settings.worker.warn_of_idle_threads();
     // The folder may remember the region that a source needs, so one that cannot be read is refused only later.
     let programs = settings.engine_with_ids().unwrap_or_else(|_| settings.engine.clone()).resolve(catalog)?.programs;
-    ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
+    ensure!(settings.cluster.log.is_none(), "`up` keeps its log in --dir; remove `log` from the file");
     let mut backup = None;
     if let Some(place) = &arguments.restore {
         let checked = backup.insert(Archive::open(place.clone())?.read().await?);
@@ -163,10 +166,8 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     }
 
     let mut supervisor = Supervisor::new(Some(lock));
-    // It is dropped last, so the nodes have their log for as long as they run.
-    let mut kafka = None;
     let outcome = tokio::select! {
-        Err(error) = operate(arguments, settings, backup, catalog, &folder, &mut supervisor, &mut kafka) => Err(error),
+        Err(error) = operate(arguments, settings, backup, catalog, &folder, &mut supervisor) => Err(error),
         () = stop => Ok(()),
     };
     supervisor.stop().await;
@@ -180,51 +181,25 @@ async fn operate(
     catalog: &Catalog,
     folder: &Folder,
     supervisor: &mut Supervisor,
-    kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
-    let Arguments { port, workers, replicas, spares, log, zones, accept_loss: accepts_loss, .. } = arguments;
-    let has_zones = zones == Zones::Three;
-    let (has_own_log, is_named) = (!matches!(log, LogChoice::External(_)), settings.cluster.name.is_some());
-    if let LogChoice::External(log) = &log {
-        settings.cluster.log = Some(log.clone());
-        node::refuse_bypass(&settings)?;
-    }
-    let coordinators = match (arguments.coordinators, &log) {
-        (Some(count), _) => count as usize,
-        (None, LogChoice::Replicated) => Present::in_folder(folder)?.seats_wanted(),
-        (None, _) => COORDINATORS,
-    };
+    let Arguments { port, workers, replicas, spares, zones, accept_loss: accepts_loss, .. } = arguments;
+    let present = Present::in_folder(folder)?;
+    let coordinators = arguments.coordinators.map_or(present.seats_wanted(), |count| count as usize);
     let addresses = Addresses::from_port(port, coordinators).await?;
     let mut rebuilds = Rebuilds::read(folder)?;
     let backup = rebuilds.begin(folder, backup)?;
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
-    let around = Surroundings { folder, port, has_zones, accepts_loss, rebuilds: &rebuilds };
-    settings.cluster.log = Some(log.provide(&around, &settings, kafka).await?);
-    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_))) {
-        tracing::warn!(
-            "the local log is one copy on one machine: it survives crashes, but not the loss of this disk; \
-             --log kafka keeps three or more copies"
-        );
-    }
-    let (host, seats) = (node::host(&settings, None)?, OwnSeats::take(folder, &settings, accepts_loss).await?);
-    let control = seats.connect(&host).await?;
-    // A Kafka in the folder is this cluster's wherever the folder has been moved, though the default name would change.
-    if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name().map(String::from))) {
-        settings.cluster.name = Some(Written::of(node::name_in(&name))?);
-    }
-    // So is a local log. It takes the new name, by which a copy of the folder is told from the original beside it.
-    if matches!(settings.cluster.log.as_deref(), Some(LogSpec::Folder(_) | LogSpec::Replicated(_))) {
-        control.rename(&node::logged_name(&settings)).await?;
-    }
-    node::ensure_own_topics(&settings, &control).await?;
+    let around = Surroundings { folder, port, accepts_loss, rebuilds: &rebuilds };
+    settings.cluster.log = Some(around.provide_seats(present, &settings).await?);
+    tracing::warn!("every copy of the log is on this machine: it survives crashes, but not the loss of this disk");
+    // The log is needed to settle the settings that the coordinators are then started with.
+    let (host, seats) = (node::host(&settings, None)?, around.take_seats(&settings).await?);
+    seats.await_leaders(&host).await?;
+    let control = Control::connect(&host).await?;
+    // The log is this cluster's wherever the folder has been moved. By the new name a copy is told from the original.
+    control.rename(&node::logged_name(&settings)).await?;
     let site = node::site(&settings)?;
-    if has_own_log {
-        site::impose(&site, &control).await?;
-    } else {
-        site::settle_if(&site, &control, |logged| has_run_here(logged, &site, is_named))
-            .await
-            .map_err(node::site_failure)?;
-    }
+    site::impose(&site, &control).await?;
     // No rebuild can leave its word in this store without sealing the disks beside it, so an emptied one is the cluster's too.
     if settings.cluster.store.as_deref() == Some(&StoreSpec::Folder(folder.join(STORE_FOLDER))) {
         drop(host.store.put(&site.mark_key(), Default::default()).await);
@@ -244,7 +219,7 @@ async fn operate(
 
     let old_epoch = control.read(ControlState::epoch_number);
     seats.leave().await?;
-    let planner = Planner::new(folder, &settings, has_zones, accepts_loss)?;
+    let planner = Planner::new(folder, &settings, zones == Zones::Three, accepts_loss)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
@@ -270,14 +245,8 @@ async fn operate(
         error = supervisor.run() => Err(error),
         reason = control.refusal_by_witnesses() => Err(anyhow::anyhow!(reason)),
         outcome = report_halts(&control, old_epoch) => outcome,
-        outcome = keep_reporting(folder, &gateways, running_nodes, kafka.as_ref()) => outcome,
+        outcome = keep_reporting(folder, &gateways, running_nodes) => outcome,
     }
-}
-
-/// Whether the cluster on an outside log is this one, whatever its store now holds. Ports tell nothing, since clusters take
-/// turns at them. A default name is made from the folder, so with one of those only the machine is in question.
-fn has_run_here(logged: &Site, own: &Site, is_named: bool) -> bool {
-    node::is_on_this_machine(logged) && (!is_named || logged.store == own.store)
 }
 
 /// Fills in what follows from the cluster being on this machine.
@@ -327,40 +296,14 @@ async fn keep_reporting(
     folder: &Folder,
     gateways: &[String],
     mut running_nodes: watch::Receiver<RunningNodes>,
-    kafka: Option<&LocalKafka>,
 ) -> Result<Infallible> {
     loop {
-        let members = kafka::report(kafka);
-        let nodes = Vec::from_iter(running_nodes.borrow_and_update().values().chain(&members).cloned());
+        let nodes = Vec::from_iter(running_nodes.borrow_and_update().values().cloned());
         let report = json!({ "gateways": gateways, "nodes": nodes });
         // It is only a report: a full disk is no reason to stop serving reads.
         if let Err(error) = folder.replace_report(REPORT_FILE, &format!("{report:#}\n")) {
             tracing::warn!("{error:#}");
         }
-        tokio::select! {
-            outcome = running_nodes.changed() => outcome?,
-            outcome = kafka::changed(kafka, &members) => outcome?,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cluster_on_an_outside_log_is_known_by_its_machine_and_its_folder_and_not_by_its_port() {
-        let site = |port: u16, store: &str| {
-            let settings = format!("[cluster]\ncoordinators = ['127.0.0.1:{port}']\nstore = '{store}'");
-            node::site(&toml::from_str(&settings).unwrap()).unwrap()
-        };
-        let own = site(7402, "/own");
-        let far_away = Site { coordinators: vec!["127.0.0.1:7402 on another-machine".into()], ..own.clone() };
-        for (logged, if_named, by_default) in
-            [(site(8402, "/own"), true, true), (site(7402, "/other"), false, true), (far_away, false, false)]
-        {
-            let found = [true, false].map(|is_named| has_run_here(&logged, &own, is_named));
-            assert_eq!(found, [if_named, by_default], "{logged:?}");
-        }
+        running_nodes.changed().await?;
     }
 }

@@ -11,7 +11,6 @@ use anyhow::{Result, ensure};
 use clap::CommandFactory;
 use futures::future::try_join_all;
 use tidewater_cluster::store::EVERY_MACHINE;
-use tidewater_kafka::local_zone;
 use tidewater_settings::{Endpoint, Settings, Written};
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +21,8 @@ use crate::supervisor::{Node, OwnBinary};
 
 /// Unless more are asked for.
 pub const COORDINATORS: usize = 3;
+/// How many the nodes pose as being in, if they have any.
+const ZONES: usize = 3;
 /// A dying node of the last run may let go of the folder's lock a moment before its port.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -135,7 +136,7 @@ impl<'a> Planner<'a> {
     }
 
     fn node(&self, role: &'static str, name: String, zone: usize, mut flags: Vec<String>) -> Node {
-        let zone = self.has_zones.then(|| local_zone(zone));
+        let zone = self.has_zones.then(|| format!("zone-{}", zone % ZONES));
         flags.extend(zone.iter().map(|zone| format!("--zone={zone}")));
         let (binary, shadowing) = (self.binary.clone(), self.shadowing.clone());
         let settings = self.folder.join(SETTINGS_FILE);
@@ -152,7 +153,7 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// A cold copy of `data` must take these along, or their witnesses would refuse its logs as having gone back.
+/// They have the log, so a cold copy of `data` takes them along.
 pub fn coordinator_dir(folder: &Folder, number: usize) -> PathBuf {
     folder.join(format!("data/coordinator-{number}"))
 }

@@ -1,6 +1,6 @@
 //! A local cluster whose logs have been rebuilt. The new logs lie beside the old ones, under a number.
 //!
-//! `tidewater rebuild` makes the backup, and the next `up` restores it, since only that has the folder's Kafka running.
+//! `tidewater rebuild` makes the backup, and the next `up` restores it.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -45,8 +45,7 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
     let mut settings = Settings::default().over_file(Some(&folder.join(SETTINGS_FILE)))?;
     settings.cluster.store = moved_store(&settings, &folder)?.or(settings.cluster.store.take());
     // The other paths may be out of date too, and neither the old logs nor the network is needed.
-    let no_logs = tempfile::tempdir_in(folder.path())?;
-    (settings.cluster.log, settings.security) = (Some(Written::of(no_logs.path().display())?), Security::default());
+    (settings.cluster.log, settings.security) = (None, Security::default());
 
     // The folder is locked, and has the witnesses' own disks.
     let count = settings.cluster.coordinators.as_ref().map_or(COORDINATORS, Vec::len);
@@ -94,23 +93,25 @@ impl Rebuilds {
 
     /// Where the logs now are, if they were first at `log`.
     pub fn current(&self, log: Written<LogSpec>) -> Result<Written<LogSpec>> {
-        let suffix = format!("-rebuilt-{}", self.count);
+        let suffix = self.suffix();
         match &*log {
             _ if self.count == 0 => Ok(log),
             LogSpec::Folder(folder) => Written::of(format!("{}{suffix}", folder.display())),
             LogSpec::Replicated(label) => {
                 Written::of(format!("replicated://{}", format!("{}{suffix}", label.as_str()).trim_start_matches('-')))
             }
-            LogSpec::Kafka(kafka) => {
-                let login = log.to_string().split_once('?').map(|(_, query)| format!("?{query}"));
-                Written::of(format!("{kafka}{suffix}{}", login.unwrap_or_default()))
-            }
+            LogSpec::Kafka(_) => Ok(log),
         }
     }
 
-    /// The number of the rebuild whose logs have yet to be given their backup, if there is one.
-    pub fn pending_number(&self) -> Option<u32> {
-        self.pending.as_ref().map(|_| self.count)
+    /// What follows the first logs' name in that of the newest.
+    pub fn suffix(&self) -> String {
+        if self.count == 0 { String::new() } else { format!("-rebuilt-{}", self.count) }
+    }
+
+    /// Whether the newest logs have yet to be given their backup.
+    pub fn is_pending(&self) -> bool {
+        self.pending.is_some()
     }
 
     /// To be called before the logs are opened. Returns the backup that `--restore` has `given`, unless a rebuild that is

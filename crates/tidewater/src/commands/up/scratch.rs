@@ -21,7 +21,7 @@ use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
 use crate::supervisor::{self, OwnBinary};
 
 const START_PATIENCE: Duration = Duration::from_secs(600);
-/// Enough for the gateways, the coordinators and a local Kafka.
+/// Enough for the gateways and the coordinators.
 const BLOCK_PORTS: u16 = 50;
 
 /// All of `up`'s options, checked and then kept as they were written, so that a new one needs no code here.

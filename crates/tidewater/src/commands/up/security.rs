@@ -2,21 +2,18 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Parser;
-use tidewater_kafka::Keys;
 use tidewater_settings::{Gateway, Security, Settings};
-use tidewater_transport::{Authority, Credentials};
+use tidewater_transport::Authority;
 
 use super::folder::Folder;
 
 /// What the cluster had at its last start, one on each line.
 const PROTECTIONS_FILE: &str = "data/protections";
 const KEY_FILES: [&str; 3] = ["data/authority.pem", "data/node.pem", "data/node.key"];
-const KAFKA_LOGIN_FILE: &str = "data/kafka.properties";
 /// They never leave the folder, and their end would stop the cluster.
 const KEY_LIFETIME: Duration = Duration::from_hours(24 * 36_500);
 
@@ -67,25 +64,6 @@ pub fn secure(settings: &mut Settings, folder: &Folder) -> Result<()> {
         folder.replace_durably(PROTECTIONS_FILE, &(present.join("\n") + "\n"))?;
     }
     Ok(())
-}
-
-/// The keys that close the folder's own Kafka, and the file of properties with which nodes get in.
-///
-/// They are the folder's own even if the nodes have others, whose authority may have signed for anybody.
-pub fn for_kafka(folder: &Folder) -> Result<(Keys, PathBuf)> {
-    make_keys(folder)?;
-    let paths = KEY_FILES.map(|name| folder.join(name));
-    let [authority, certificate, key] = paths.each_ref().map(|path| path.display());
-    let login = format!(
-        "security.protocol=SSL\nssl.endpoint.identification.algorithm=none\n\
-         ssl.ca.location={authority}\nssl.certificate.location={certificate}\nssl.key.location={key}\n"
-    );
-    folder.replace_durably(KAFKA_LOGIN_FILE, login)?;
-
-    let read = |path: PathBuf| fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
-    let [authority, certificate, key] = paths.map(read);
-    let keys = Keys::new(&authority?, &Credentials { certificate: certificate?, key: key? });
-    Ok((keys.context("cannot set up TLS for Kafka")?, folder.join(KAFKA_LOGIN_FILE)))
 }
 
 /// They are kept from one start to the next, for workers that were added by hand.

@@ -1,132 +1,41 @@
-//! A broker that is cut off from the rest of Kafka goes on telling its clients that it leads. They must find out.
-//!
-//! The cut is aimed at the leader of each topic in turn, and lasts until those who use that topic have carried on.
+//! The cut is aimed at the leader of each log in turn, which its clients can still reach. They must find out.
 
-use std::process::Command;
-use std::time::Duration;
+use tidewater_harness::wait_for;
 
-use futures::FutureExt;
-use futures::executor::block_on;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use rdkafka::client::DefaultClientContext;
-use rdkafka::error::RDKafkaErrorCode;
-use rdkafka::producer::{FutureProducer, FutureRecord};
-use tidewater_harness::{PATIENCE, Process, wait_for};
-use tidewater_storage::{KafkaSpec, LogSpec, open_log};
-use tokio::runtime::Runtime;
-use tokio::time::timeout;
-
-use super::{BROKERS, CONTROLLERS, GATEWAYS, address, cut, heal, list, number, start};
-use crate::BINARY;
+use super::{COORDINATORS, GATEWAYS, LONG_ENOUGH, address, cut, heal, start};
+use crate::fixture::get;
 use crate::site::in_namespaces;
-
-const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 
 #[test]
 fn the_logs_move_on_without_it() {
     in_namespaces(|| {
         let (_machines, clients) = start();
-        cut_off_the_leader_of("tidewater-control");
+        cut(&[leader_of("control")], &COORDINATORS);
         clients.carry_on("cutting off the leader of the control log");
         heal();
 
-        let stale = cut_off_the_leader_of("tidewater-updates");
+        let stale = leader_of("updates");
+        cut(&[stale], &COORDINATORS);
         clients.carry_on("cutting off the leader of the update log");
         // The log must outgrow whatever the old leader took and could not copy.
         clients.endure(100);
-        let mut knowing_only_it = spec(&[stale]);
-        read_the_latest(knowing_only_it.clone(), clients.progress().acknowledged);
-        // Finding out must not rest on the library's own questions, which are few.
-        knowing_only_it.properties.insert("topic.metadata.refresh.interval.ms".into(), "3600000".into());
-        read_the_latest(knowing_only_it, clients.progress().acknowledged);
-        heal();
-        clients.assert_promises_held();
-    });
-}
 
-/// A bad record tries the feed's consumer and its producer, and writes nothing that the checker would not expect.
-#[test]
-fn a_feed_moves_on_without_it() {
-    in_namespaces(|| {
-        let (_machines, clients) = start();
-        let replicas = BROKERS.map(|name| number(name) as i32);
-        for topic in ["calls", "rejects"] {
-            let assignment = [&replicas[..]];
-            let new = NewTopic::new(topic, 1, TopicReplication::Variable(&assignment));
-            // Without the second limit, the request would have only the 1.5 s that the logs give theirs.
-            let options = AdminOptions::new().request_timeout(Some(PATIENCE)).operation_timeout(Some(PATIENCE));
-            let made = block_on(admin(&BROKERS).create_topics([&new], &options)).unwrap().remove(0);
-            // A starved Kafka can time out, try again, and find what it made the first time.
-            assert!(matches!(made, Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists))), "{made:?}");
-        }
-        let mut feed = Command::new(BINARY);
-        feed.args(["feed", "calls", "--topic=calls", "--dead-letters=rejects"]);
-        feed.env("TIDEWATER_URL", format!("http://{}:7400", address(GATEWAYS[0])));
-        let _feed = Process::spawn(feed.env("TIDEWATER_KAFKA", spec(&BROKERS).to_string()));
-
-        send_a_bad_record(&BROKERS);
-        let stale = cut_off_the_leader_of("calls");
-        send_a_bad_record(&all_but(stale));
+        // That seat has none of the latest positions, which must be taken neither for a loss nor for the end.
+        cut(&GATEWAYS[..1], &Vec::from_iter(COORDINATORS.into_iter().filter(|&name| name != stale)));
+        clients.endure(LONG_ENOUGH);
+        clients.carry_on_somewhere("leaving a gateway only the old leader");
         heal();
         clients.carry_on("healing");
         clients.assert_promises_held();
     });
 }
 
-/// Returns its name once all the others have heard that it no longer leads.
-fn cut_off_the_leader_of(topic: &str) -> &'static str {
-    let stale = wait_for("every broker to agree, and be in sync", || {
-        let views = BROKERS.map(|name| view_of(name, topic));
-        let (leader, in_sync) = views[0]?;
-        (in_sync == BROKERS.len() && views.iter().all(|&view| view == views[0])).then_some(leader)
-    });
-    cut(&[stale], &[&CONTROLLERS[..], &BROKERS].concat());
-    for name in all_but(stale) {
-        wait_for("a new leader", || view_of(name, topic).filter(|&(leader, _)| leader != stale));
-    }
-    assert_eq!(view_of(stale, topic).unwrap().0, stale);
-    stale
-}
-
-/// Which broker leads a topic and how many are in sync, in the opinion of this one.
-fn view_of(broker: &str, topic: &str) -> Option<(&'static str, usize)> {
-    let metadata = wait_for(&format!("an answer from {broker}"), || {
-        let metadata = admin(&[broker]).inner().fetch_metadata(Some(topic), QUESTION_LIMIT).ok()?;
-        // A new client may already have wandered off to another broker.
-        metadata.orig_broker_name().starts_with(&format!("{}:", address(broker))).then_some(metadata)
-    });
-    let partition = metadata.topics().first()?.partitions().first()?;
-    let leader = BROKERS.into_iter().find(|name| number(name) as i32 == partition.leader())?;
-    Some((leader, partition.isr().len()))
-}
-
-/// The stale broker will say that there is no such position, and that must not be taken for a loss.
-fn read_the_latest(kafka: KafkaSpec, position: u64) {
-    let runtime = Runtime::new().unwrap();
-    let log = open_log(&LogSpec::Kafka(kafka), "updates", runtime.handle()).unwrap();
-    let next = runtime.block_on(async { timeout(PATIENCE, log.read_after(position).next()).await });
-    assert_eq!(next.unwrap().unwrap().position, position + 1);
-    wait_for("the true end of the log", || runtime.block_on(log.end_hint()).ok().filter(|&end| end > position));
-}
-
-/// Waits until the feed has set it aside.
-fn send_a_bad_record(brokers: &[&str]) {
-    let rejects = || Some(admin(brokers).inner().fetch_watermarks("rejects", 0, QUESTION_LIMIT).ok()?.1);
-    let before = wait_for("a count of the rejects", rejects);
-    let producer: FutureProducer = spec(brokers).producer_config().create().unwrap();
-    let mut delivery = producer.send_result(FutureRecord::<(), _>::to("calls").payload("not a call")).unwrap();
-    wait_for("Kafka to take a record", || (&mut delivery).now_or_never()).unwrap().unwrap();
-    wait_for("the feed to set a record aside", || rejects().filter(|&count| count > before));
-}
-
-fn all_but(broker: &str) -> Vec<&'static str> {
-    BROKERS.into_iter().filter(|&name| name != broker).collect()
-}
-
-fn admin(brokers: &[&str]) -> AdminClient<DefaultClientContext> {
-    spec(brokers).client_config().create().unwrap()
-}
-
-fn spec(brokers: &[&str]) -> KafkaSpec {
-    format!("kafka://{}", list(brokers, |name| format!("{}:9092", address(name)))).parse().unwrap()
+/// Waits until every seat is at work.
+fn leader_of(log: &str) -> &'static str {
+    wait_for("every seat to be at work", || {
+        let status = get(&format!("http://{}:7400/v1/status", address(GATEWAYS[1]))).ok()?;
+        let seats = status["log"]["seats"].as_array().filter(|all| all.iter().all(|it| it["state"] == "at_work"))?;
+        let leads = |seat: &serde_json::Value| seat["leads"].as_array().is_some_and(|logs| logs.contains(&log.into()));
+        Some(COORDINATORS[seats.iter().position(leads)?])
+    })
 }

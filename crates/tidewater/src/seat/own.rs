@@ -1,0 +1,111 @@
+//! All the seats of a log, in one process: `up` before it has coordinators, or the host of a folder.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::{select_all, try_join_all};
+use itertools::Itertools;
+use tidewater_host::{Address, Host, LogName};
+use tidewater_quorum::Status;
+use tidewater_settings::Settings;
+use tokio::time::{Instant, sleep};
+
+use super::{Seat, SeatThreads};
+
+/// How long seats that seem unable to elect a leader are given to do so all the same.
+const OBSTACLE_PATIENCE: Duration = Duration::from_secs(15);
+const STATUS_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Where one seat is kept, and listens.
+pub struct Placing<'a> {
+    pub dir: PathBuf,
+    pub listen: SocketAddr,
+    pub advertise: Option<&'a str>,
+}
+
+/// Every seat, in this process.
+pub struct OwnSeats {
+    seats: Vec<Seat>,
+    addresses: Vec<Address>,
+    dirs: Vec<PathBuf>,
+}
+
+impl OwnSeats {
+    /// Takes the seats of these settings, which have a placing each.
+    pub async fn take(settings: &Settings, placings: &[Placing<'_>], accepts_loss: bool) -> Result<Self> {
+        let take = async |(number, placing): (usize, &Placing<'_>)| {
+            let threads = SeatThreads::start()?;
+            let (server, address) = threads.listen(settings, placing.listen, placing.advertise)?;
+            let seat = Seat::take(threads, settings, number, &placing.dir).await?;
+            seat.serve(server, None);
+            if accepts_loss {
+                seat.vouch();
+            }
+            anyhow::Ok((seat, address))
+        };
+        let (seats, addresses) = try_join_all(placings.iter().enumerate().map(take)).await?.into_iter().unzip();
+        Ok(Self { seats, addresses, dirs: placings.iter().map(|it| it.dir.clone()).collect() })
+    }
+
+    pub fn all(&self) -> &[Seat] {
+        &self.seats
+    }
+
+    /// Where each is reached.
+    pub fn addresses(&self) -> &[Address] {
+        &self.addresses
+    }
+
+    /// Fails if they cannot elect leaders, since no other seat will come to help them.
+    pub async fn await_leaders(&self, host: &Host) -> Result<()> {
+        let founding = select_all(self.seats.iter().map(|seat| Box::pin(seat.found_if_new(host))));
+        tokio::select! {
+            outcome = self.watch_elections() => outcome,
+            (never, ..) = founding => match never {},
+        }
+    }
+
+    async fn watch_elections(&self) -> Result<()> {
+        let mut hopeful_at = Instant::now();
+        loop {
+            let logs = LogName::BOTH.map(|log| Vec::from_iter(self.seats.iter().map(|seat| seat.voter().status(log))));
+            let leaderless = Vec::from_iter(logs.iter().filter(|seats| !seats.iter().any(|it| it.is_in_office)));
+            if leaderless.is_empty() {
+                return Ok(());
+            }
+            // Nothing can be lost by a new log then. If the store has been used, the coordinators say what is to be done.
+            let is_blank = logs.iter().flatten().all(|it| !it.peers.is_empty() && it.last == 0);
+            if is_blank {
+                self.seats.iter().for_each(|seat| seat.voter().allow_founding());
+            }
+            match leaderless.into_iter().find_map(|seats| self.obstacle(seats)).filter(|_| !is_blank) {
+                Some(obstacle) => ensure!(hopeful_at.elapsed() < OBSTACLE_PATIENCE, "the log cannot start: {obstacle}"),
+                None => hopeful_at = Instant::now(),
+            }
+            sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    /// Returns once another process can take them.
+    pub async fn leave(self) -> Result<()> {
+        try_join_all(self.seats.into_iter().map(Seat::stop)).await.map(drop)
+    }
+
+    /// What may keep these seats from ever electing a leader. A busy machine or a long log is no such thing.
+    fn obstacle(&self, seats: &[Status]) -> Option<String> {
+        let dir = |status: &Status| self.dirs[status.seat].display();
+        let lost = Vec::from_iter(seats.iter().filter(|it| it.standing.is_blank()).map(dir));
+        let is_lasting = |problem: &&String| !problem.contains("is reading its disk");
+        let failing = seats.iter().find_map(|it| Some((dir(it), it.problem.as_ref().filter(is_lasting)?)));
+        match failing {
+            _ if lost.len() > seats.len() / 2 => Some(format!(
+                "{} have lost it, and the others may lack acknowledged writes. Put them back, or start with --accept-loss",
+                lost.iter().join(" and ")
+            )),
+            Some((dir, problem)) => Some(format!("the seat in {dir} says that {problem}")),
+            None => None,
+        }
+    }
+}
