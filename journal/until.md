@@ -69,8 +69,20 @@ The copier stays, since without it a held leap would stop all trimming. A rebuil
 Without a window no write waited for the clocks, so a gateway's first marks took its own, for good. Now it goes by the agreed time, or else by the other nodes' clock that most share, and its own only breaks ties.
 A mark waits until one has been read, which takes at most a second. Lines of the audit file wait too, for the gateway's first two seconds. After that they take its own clock if no other can be read, since they must be written whatever is down.
 
+## A replay that was given no end
+
+With `take_old_calls` and `until` at `now`, one live call used to end a replay, with a plain 200.
+
+| Option | Why not |
+|---|---|
+| Demand `--until` | A script that only replays, and is right today, would no longer start |
+| Set `until` to a window ago at the first old call | A feed with a month's backlog would reach that, and make dead letters of the rest |
+| Refuse any live call that is over a window after stream time | A live cluster that has been idle looks the same |
+| **Note that the first calls were history, and then refuse such a call** | Chosen. The note rides on the record that says `has_calls`, and goes when the replay has caught up, or with `advance now` |
+
+A declared import is not judged so, since its batches come in any order.
+
 ## What remains
 
 - A wrong date inside the window moves stream time early, but ends nothing that counts at `until`.
-- With `take_old_calls` and `until` at `now`, one live call ends a replay. Give a replay its `--until`.
 - If every clock of a new cluster is wrong, a call without a time gets the wrong date, and the window cannot come back from it. Later calls are refused, and none is lost.

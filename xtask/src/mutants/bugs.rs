@@ -339,7 +339,7 @@ pub const BUGS: &[Bug] = &[
         name: "A cluster's first call lets its window go back",
         caught_in: "moved-window",
         file: "crates/serve/frontend/src/window_end.rs",
-        find: "if dates.bounds.has_calls {",
+        find: "if dates.bounds.has_calls && until == dates.until {",
         replace: "if dates.bounds.has_calls || dates.bounds.is_now {",
     },
     Bug {

@@ -158,7 +158,7 @@ pub enum Now {
 impl From<Until> for UntilJson {
     fn from(until: Until) -> Self {
         match until {
-            Until::Now => Self::Now(Now::Now),
+            Until::Now | Until::NowOnceReplayed => Self::Now(Now::Now),
             Until::Date(date) => Self::Date(date),
         }
     }

@@ -16,13 +16,15 @@ pub enum Until {
     Now,
     /// At this time, until an operator moves it on.
     Date(Time),
+    /// At the present too, but the first calls were older than the window. None may skip a whole window to get there.
+    NowOnceReplayed,
 }
 
 /// As `tidewater advance` takes it.
 impl fmt::Display for Until {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Now => formatter.write_str("now"),
+            Self::Now | Self::NowOnceReplayed => formatter.write_str("now"),
             Self::Date(time) => date(time).fmt(formatter),
         }
     }

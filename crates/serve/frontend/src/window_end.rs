@@ -26,6 +26,12 @@ impl Dates {
     pub fn widest(self) -> Bounds {
         Bounds { lead: self.disputed_max - self.bounds.until, ..self.bounds }
     }
+
+    /// Whether a call that counts at the present would end a replay, if it came long after that replay's calls.
+    pub fn may_be_replaying(self) -> bool {
+        let is_first = self.until == Until::Now && !self.bounds.has_calls;
+        self.bounds.take_old_calls && (is_first || self.until == Until::NowOnceReplayed)
+    }
 }
 
 impl Reader {
@@ -38,26 +44,33 @@ impl Reader {
         let stream_time = self.stream_time();
         let (reached, time_max, disputed_max) = match until {
             Until::Date(date) => (date, date, date),
-            Until::Now => self.0.clock.limits(stream_time)?,
+            Until::Now | Until::NowOnceReplayed => self.0.clock.limits(stream_time)?,
         };
-        let (window, is_now, lead) = (Window::new(window), until == Until::Now, time_max - reached);
+        let (window, is_now, lead) = (Window::new(window), !matches!(until, Until::Date(_)), time_max - reached);
         let bounds = Bounds { window, until: reached, is_now, lead, stream_time, has_calls, take_old_calls };
         Some(Dates { bounds, disputed_max, until })
     }
 
     /// To be called before logging calls that these dates allow. Returns false if the window's end has moved meanwhile, so
     /// that they must be judged again. Otherwise it can no longer go back, however late they reach the log.
-    pub async fn commit_to(&self, dates: Dates) -> Result<bool, ControlError> {
-        if dates.bounds.has_calls {
+    ///
+    /// A replay begins with first calls that `are_history`, and ends with any that are not.
+    pub async fn commit_to(&self, dates: Dates, are_history: bool) -> Result<bool, ControlError> {
+        let until = match dates.until {
+            _ if dates.may_be_replaying() && are_history => Until::NowOnceReplayed,
+            Until::NowOnceReplayed => Until::Now,
+            until => until,
+        };
+        if dates.bounds.has_calls && until == dates.until {
             return Ok(true);
         }
+        let (judged, committed) =
+            (WindowEnd { until: dates.until, has_calls: dates.bounds.has_calls }, WindowEnd { until, has_calls: true });
         let control = self.control();
         loop {
             let due = control.read(|state| match state.window_end() {
-                Some(end) if end.until == dates.until && !end.has_calls => {
-                    Ok(state.moving_window_end(WindowEnd { has_calls: true, ..end }))
-                }
-                end => Err(end.is_some_and(|end| end.until == dates.until)),
+                Some(end) if end == judged => Ok(state.moving_window_end(committed)),
+                end => Err(end.is_some_and(|end| end.has_calls && [dates.until, until].contains(&end.until))),
             });
             match due {
                 Ok(record) => control.propose(&record).await?,
@@ -96,9 +109,9 @@ impl Reader {
 
     /// Where to move stream time while inserts are refused, if a move is due.
     pub(crate) fn next_stream_time(&self) -> Option<Time> {
-        let Dates { bounds, until, .. } = self.dates()?;
+        let Dates { bounds, .. } = self.dates()?;
         let next = self.0.clock.next_stream_time(self.latest()?.value.stream_time.time, bounds.window.length())?;
-        Some(if until == Until::Now { next } else { next.min(bounds.until) }).filter(|&next| next > bounds.stream_time)
+        Some(if bounds.is_now { next } else { next.min(bounds.until) }).filter(|&next| next > bounds.stream_time)
     }
 
     /// That of the newest superstep that this gateway has heard of, or 0.

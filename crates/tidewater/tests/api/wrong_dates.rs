@@ -226,6 +226,32 @@ async fn a_replay_takes_old_calls_but_no_later_ones_and_only_while_its_setting_s
 }
 
 #[tokio::test]
+async fn a_live_call_ends_no_replay_that_was_given_no_end_until_an_operator_says_so() {
+    let mut cluster = start(&OPTIONS[..2]).await;
+    let said = send(&cluster, Way::Batches, 1, &[START, now()]).await.unwrap_err();
+    assert!(said.contains("would end every call of the replay"), "{said}");
+    send(&cluster, Way::Batches, 1, &week()).await.unwrap();
+    cluster.crash();
+    cluster.resume(&OPTIONS[..2]);
+    await_position(&cluster, 0).await;
+    send(&cluster, Way::Chunk, 2, &[now()]).await.unwrap_err();
+    let said = send(&cluster, Way::Batches, 3, &[now()]).await.unwrap_err();
+    assert_eq!(calls_to(&cluster, 1).await, CALLS);
+    follow_advice(&cluster, &said);
+    send(&cluster, Way::Batches, 3, &[now()]).await.unwrap();
+    assert_eq!(edges(&cluster).await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_replay_that_catches_up_goes_on_with_live_calls_by_itself() {
+    let cluster = start(&OPTIONS[..2]).await;
+    for (callee, days) in (1..).zip([40, 20, 11, 5, 0]) {
+        send(&cluster, Way::Batches, callee, &[now() - days * DAY]).await.unwrap();
+    }
+    assert_eq!(edges(&cluster).await.len(), 2);
+}
+
+#[tokio::test]
 async fn the_windows_end_outlasts_a_crash_a_rebuild_and_a_restore_but_an_earlier_graph_gets_its_own() {
     let mut cluster = start_for_history(&[]).await;
     let position = apply(&cluster, "a", &[insert(1, 2, 1, START + DAY)]).await;

@@ -42,7 +42,7 @@ pub async fn advance(
     let time = match until {
         Until::Date(_) if !has_window => return Err(refuse(&"this cluster has no window, so it takes every date")),
         Until::Date(date) => date,
-        Until::Now => order_in_time(reader.confirm_time()).await?.ok_or_else(|| {
+        Until::Now | Until::NowOnceReplayed => order_in_time(reader.confirm_time()).await?.ok_or_else(|| {
             refuse(
                 &"the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the \
                      clocks, and start the workers",

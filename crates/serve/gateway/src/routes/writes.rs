@@ -101,6 +101,10 @@ pub async fn updates(
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
     dates.admit(&cluster, write.intent()).await?;
+    // An import's rows come in any order.
+    if import.is_none() {
+        dates.ensure_no_replay_ends(&cluster).await?;
+    }
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let mut admitted = writes.admit(&caller, kind, write).await?;
     dates.commit(&cluster).await?;
@@ -216,6 +220,9 @@ pub async fn log_chunk(
     chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));
     let intent = intent_of_chunk(&caller, &chunk);
     dates.admit(&cluster, &intent).await?;
+    if import.is_none() {
+        dates.ensure_no_replay_ends(&cluster).await?;
+    }
     let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, sketch_key);
     let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;

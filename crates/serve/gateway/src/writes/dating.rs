@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tidewater_frontend::{Dates, Wanted};
 use tidewater_model::{Batch, Bounds, Change, Edge, OutOfBounds, Time, date};
 use tidewater_protocol::control::ControlState;
@@ -31,6 +32,9 @@ pub struct CallDates {
     pub late: u64,
     /// Those that are out of bounds in the same way as the first that is.
     refused: Option<Refused>,
+    /// The latest time of those that have left the window by its end, and the earliest of the others.
+    latest_history: Option<Time>,
+    earliest_current: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +65,7 @@ impl Dating {
         let mut calls = calls.filter(|(_, call)| call.src != call.dst).peekable();
         let has_calls = self.has_window && calls.peek().is_some();
         let (mut late, mut has_newer, mut refused) = (0, false, None);
+        let (mut latest_history, mut earliest_current) = (None, None);
         if let Some(Dates { mut bounds, .. }) = self.dates {
             bounds.take_old_calls |= self.take_old_calls;
             for (row, call @ Edge { src, time, .. }) in calls {
@@ -68,6 +73,11 @@ impl Dating {
                 has_newer |= verdict != Err(OutOfBounds::Old);
                 let Err(why) = verdict else {
                     late += u64::from(!bounds.window.counts(src, time, bounds.stream_time));
+                    if bounds.window.counts(src, time, bounds.until) {
+                        earliest_current = Some(earliest_current.map_or(time, |earliest| time.min(earliest)));
+                    } else {
+                        latest_history = latest_history.max(Some(time));
+                    }
                     continue;
                 };
                 let so_far =
@@ -77,7 +87,7 @@ impl Dating {
                 }
             }
         }
-        CallDates { dating: self, has_calls, has_newer, late, refused }
+        CallDates { dating: self, has_calls, has_newer, late, refused, latest_history, earliest_current }
     }
 }
 
@@ -116,12 +126,36 @@ impl CallDates {
         if repeats == intent.id_count() { Ok(()) } else { Err(refusal()) }
     }
 
+    /// Refuses a stream's calls that would end a replay: they count at the present, and it is over a window behind them.
+    pub async fn ensure_no_replay_ends(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let (Some(dates), Some(current)) = (self.dating.dates, self.earliest_current) else { return Ok(()) };
+        let reached = |stream_time| self.latest_history.max(dates.bounds.has_calls.then_some(stream_time));
+        let left_behind =
+            |stream_time| reached(stream_time).filter(|it| current.saturating_sub(*it) > dates.bounds.window.length());
+        if !dates.may_be_replaying() || left_behind(dates.bounds.stream_time).is_none() {
+            return Ok(());
+        }
+        // The replay may have come further than the last superstep, or an operator may just have ended it.
+        let (reader, min_cutoff) = (cluster.reader(START_WAIT).await?, cluster.confirmed_end().await?);
+        let wanted = reader.with_common_floor(Wanted { min_superstep: 0, min_cutoff, wait: START_WAIT }).await?;
+        let stream_time = reader.summary(wanted).await?.value.stream_time.time;
+        let is_ended = reader.dates().is_some_and(|it| it.bounds.has_calls && !it.may_be_replaying());
+        let Some(reached) = left_behind(stream_time).filter(|_| !is_ended) else { return Ok(()) };
+        // It names no row, or a feed would give the call up.
+        let detail = format!(
+            "a call dated {} would end every call of the replay that has reached {}, and all that is still to come of it \
+             would count for nothing. If the replay is over, run `tidewater advance now`. Nothing of this batch was applied",
+            date(current),
+            date(reached)
+        );
+        Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
+    }
+
     /// To be called last before the write is logged, since a cluster's first calls keep its window from going back.
     pub async fn commit(&self, cluster: &Cluster) -> Result<(), Refusal> {
-        let Some(dates) = self.dating.dates.filter(|dates| self.has_calls && !dates.bounds.has_calls) else {
-            return Ok(());
-        };
-        if in_time(cluster.reader(START_WAIT).await?.commit_to(dates)).await? { Ok(()) } else { Err(moved()) }
+        let Some(dates) = self.dating.dates.filter(|_| self.has_calls) else { return Ok(()) };
+        let committing = cluster.reader(START_WAIT).await?.commit_to(dates, self.earliest_current.is_none());
+        if in_time(committing).await? { Ok(()) } else { Err(moved()) }
     }
 }
 

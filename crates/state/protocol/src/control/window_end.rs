@@ -55,7 +55,7 @@ impl WindowEnd {
             _ if !self.has_calls => {}
             (Until::Date(from), Until::Date(to)) if from > present && to >= from => {}
             (_, Until::Date(to)) if to > present => return Err(AdvanceError::Future(to)),
-            (Until::Now, Until::Date(_)) => return Err(back),
+            (Until::Now | Until::NowOnceReplayed, Until::Date(_)) => return Err(back),
             (Until::Date(from), Until::Date(to)) if to < from => return Err(back),
             (Until::Date(from), Until::Now) if present < from => return Err(back),
             _ => {}

@@ -35,7 +35,7 @@ pub fn fill_in(settings: &mut Settings, folder: &Folder, control: &Control) -> R
 /// A service may be started with the same `--until` for ever, so one that is out of date is no error.
 pub fn explain_until(settings: &Settings, control: &Control) {
     if let Some((given, logged)) = settings.engine.until.as_ref().zip(control.read(|state| state.window_end()))
-        && given.0 != logged.until
+        && given.0.to_string() != logged.until.to_string()
     {
         let present = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as Time);
         let way =

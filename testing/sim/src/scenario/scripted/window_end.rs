@@ -65,7 +65,7 @@ async fn send(cluster: &Cluster, gateway: usize, call: Edge) -> Option<Edge> {
     dawdle(cluster).await;
     let dates = reader.dates().filter(|dates| dates.bounds.judge(call).is_ok())?;
     dawdle(cluster).await;
-    if !reader.commit_to(dates).await.is_ok_and(|is_unmoved| is_unmoved) {
+    if !reader.commit_to(dates, false).await.is_ok_and(|is_unmoved| is_unmoved) {
         cluster.world.observer.count("calls that a move has overtaken", 1_u64);
         return None;
     }
