@@ -29,7 +29,7 @@ Each has a test that failed before.
 | A release's snapshot and case: backed up, given checksums, backed up over that, damaged, backed up again, and restored | The copy with a sound checksum won each time |
 
 The recorder's first verdict was that many promises were broken. It read columns by their place, and exports of `activity` and `recent` now have a column `complete` when a cap is met. No candidate graph then fitted, and it blamed the nearest.
-With that column dropped, one finding remained: a mark that was sent 53 ms into a second was dated the second before, by a gateway that had just been made to stutter. A gateway's reading of the workers' clocks lags by the time that their answers took, which would explain it. That was left as it is.
+With that column dropped, one finding remained: a mark that was sent 53 ms into a second was dated the second before, by a gateway that had just been made to stutter. A gateway's reading of the workers' clocks lags by the time that their answers took, which explains it. Each answer now gives an interval, a slow one no longer replaces a quick one, and within that interval the gateway's own clock says which second it is.
 
 The tests that the change removed have successors for each harm that can still occur. The one that says "no 503 is allowed" retries, so it shows only that no 503 lasts.
 

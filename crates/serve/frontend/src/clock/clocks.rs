@@ -77,6 +77,10 @@ impl Reading {
         ((self.0 + milliseconds(now)) / 1000).clamp(0, Time::MAX.into()) as Time
     }
 
+    pub(super) fn distance_to(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+
     fn agrees_with(self, other: Self) -> bool {
         self.0.abs_diff(other.0) < TOLERANCE_MS
     }

@@ -19,11 +19,14 @@ use tidewater_protocol::rpc::ask;
 
 use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
+use super::delays::Delays;
 use super::runs::Run;
 use crate::limits::clock_cluster_clock::{AGREEMENT_WAIT, READING_INTERVAL, READING_LIMIT};
 
 /// In a larger cluster, each poll asks a different few.
 const WORKERS_PER_POLL: usize = 8;
+/// A reading and the time that it is carried on to are each in whole milliseconds.
+const ROUNDING: Duration = Duration::from_millis(3);
 
 /// What the times of a write are held against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +56,7 @@ pub(crate) struct ClusterClock {
     host: Host,
     control: Control,
     clocks: Watched<Clocks>,
+    delays: Mutex<Delays>,
     advance: Mutex<Advance>,
     /// When a poll last left the present known, or else when the first began.
     known_at: Mutex<Option<Duration>>,
@@ -61,8 +65,8 @@ pub(crate) struct ClusterClock {
 impl ClusterClock {
     /// It knows no time until [`keep_reading`](Self::keep_reading) is run.
     pub(crate) fn new(host: &Host, control: &Control) -> Self {
-        let (clocks, advance, known_at) = Default::default();
-        Self { host: host.clone(), control: control.clone(), clocks, advance, known_at }
+        let (clocks, delays, advance, known_at) = Default::default();
+        Self { host: host.clone(), control: control.clone(), clocks, delays, advance, known_at }
     }
 
     /// Waits for the cluster to start, and for its clocks to give a time. `None` if the control log fails.
@@ -74,7 +78,7 @@ impl ClusterClock {
     fn present_by(&self, clocks: &Clocks, lead_max: Option<Time>) -> Option<Present> {
         let Some(lead_max) = lead_max else {
             // Without a window a wrong time harms nothing else, so no write need wait for agreement.
-            let now = clocks.likely(self.own_reading(), self.host.runtime.uptime())?;
+            let now = self.likely_by(clocks)?;
             return Some(Present { now, time_max: Time::MAX, disputed_max: Time::MAX, is_unproven: false });
         };
         let now = self.rough_present(clocks, lead_max)?;
@@ -104,11 +108,24 @@ impl ClusterClock {
     }
 
     pub(crate) fn likely_time(&self) -> Option<Time> {
-        self.clocks.with(|clocks| clocks.likely(self.own_reading(), self.host.runtime.uptime()))
+        self.clocks.with(|clocks| self.likely_by(clocks))
     }
 
     pub(crate) async fn await_likely_time(&self) -> Time {
-        self.clocks.until(|clocks| clocks.likely(self.own_reading(), self.host.runtime.uptime())).await
+        self.clocks.until(|clocks| self.likely_by(clocks)).await
+    }
+
+    fn likely_by(&self, clocks: &Clocks) -> Option<Time> {
+        self.to_the_second(|own, now| clocks.likely(own, now))
+    }
+
+    /// Near the turn of a second, readings of other clocks cannot tell which side of it they are on. This node's own clock
+    /// then decides, if it says either.
+    fn to_the_second(&self, time_at: impl Fn(Reading, Duration) -> Option<Time>) -> Option<Time> {
+        let (unix_time, now) = (self.host.runtime.unix_time(), self.host.runtime.uptime());
+        let time_at = |uptime| time_at(Reading::new(unix_time, now), uptime);
+        let possible = time_at(now.saturating_sub(ROUNDING))?..=time_at(now + self.delays.lock().longest() + ROUNDING)?;
+        Time::try_from(unix_time.as_secs()).ok().filter(|own| possible.contains(own)).or_else(|| time_at(now))
     }
 
     /// The latest time that an insert may have while [`present`](Self::present) is not known. It takes no more off the
@@ -125,7 +142,7 @@ impl ClusterClock {
 
     /// The earlier of two clocks is taken, and a call that is punctual by the other must still be allowed.
     fn rough_present(&self, clocks: &Clocks, lead_max: Time) -> Option<Time> {
-        clocks.rough_present(self.own_reading(), self.host.runtime.uptime(), lead_max / 2)
+        self.to_the_second(|own, now| clocks.rough_present(own, now, lead_max / 2))
     }
 
     pub(crate) fn agreed_time(&self) -> Option<Time> {
@@ -217,6 +234,7 @@ impl ClusterClock {
             let counts = |it: &&Address| Some(*it) == active.as_ref() || clocks.has_read(&coordinator_node(it));
             let known = workers.iter().map(worker_node).chain(coordinators.iter().filter(counts).map(coordinator_node));
             let members = known.chain(answers().map(|it| it.node.clone())).collect();
+            self.delays.lock().keep_only(&members);
             clocks.note_workers_wanted(workers_wanted);
             clocks.note_boots(first.iter().flatten().map(|it| (it.node.clone(), it.boot)));
             clocks.note_runs(answers().map(|it| (it.node.clone(), it.machine.clone())));
@@ -251,8 +269,8 @@ impl ClusterClock {
         // This process may have been paused with the answer waiting.
         let heard_at = self.host.runtime.uptime();
         (heard_at - asked <= READING_LIMIT).then(|| Answer {
+            reading: self.delays.lock().narrow(&node, Reading::new(unix_time, heard_at)..=Reading::new(unix_time, asked)),
             node,
-            reading: Reading::new(unix_time, heard_at),
             boot: Reading::new(unix_time, uptime),
             machine: (name, Run { uptime, heard_at }),
         })
@@ -269,4 +287,50 @@ fn worker_node(member: &Member) -> Node {
 
 fn coordinator_node(address: &Address) -> Node {
     Node::Coordinator(address.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use tidewater_host::{Network, Unreachable, race};
+    use tidewater_testkit::example_cluster;
+
+    use super::*;
+
+    /// That of a node which is slow to hear its answers.
+    struct Slow(Host, Duration);
+
+    #[async_trait]
+    impl Network for Slow {
+        fn send(&self, to: &Address, message: Bytes) {
+            self.0.network.send(to, message);
+        }
+
+        async fn call(&self, to: &Address, request: Bytes) -> Result<Bytes, Unreachable> {
+            let answer = self.0.network.call(to, request).await;
+            self.0.runtime.sleep(self.1).await;
+            answer
+        }
+    }
+
+    #[test]
+    fn the_time_is_right_to_the_second_however_late_the_clocks_answers_come() {
+        for delay in [0, 1_700, 300_000, 990_000].map(Duration::from_micros) {
+            let cluster = example_cluster(3);
+            let host = Host { network: Arc::new(Slow(cluster.host(), delay)), ..cluster.host() };
+            let clock = Arc::new(ClusterClock::new(&host, &cluster.block_on(Control::connect(&host)).unwrap()));
+            let checking = async {
+                clock.await_likely_time().await;
+                for _ in 0..10_000 {
+                    host.runtime.sleep(Duration::from_micros(397)).await;
+                    let now = host.runtime.unix_time();
+                    let told = [clock.likely_time(), clock.known_present().map(|present| present.now)];
+                    assert_eq!(told, [Some(now.as_secs() as Time); 2], "at {now:?}, with answers {delay:?} late");
+                }
+            };
+            cluster.block_on(race(checking, Arc::clone(&clock).keep_reading(|| None).map(|()| unreachable!())));
+        }
+    }
 }

@@ -3,6 +3,7 @@
 mod advance;
 mod clocks;
 mod cluster_clock;
+mod delays;
 mod runs;
 
 pub use self::clocks::WrongClock;
