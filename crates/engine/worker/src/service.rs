@@ -144,10 +144,6 @@ impl WorkerService {
             ToWorker::Rises { proof, program, reply } => {
                 reply.with(versions.at_least(proof).and_then(|published| published.table.history().rises(program)))
             }
-            ToWorker::Judge { position, intent, budgets, reply } => {
-                let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
-                reply.with(host.runtime.within(WATCH_HOLD, verdict).await)
-            }
             ToWorker::Sources { position, page, reply } => {
                 let reports = leader_requests.consult(position, |sources| sources.list(&page));
                 reply.with(host.runtime.within(WATCH_HOLD, reports).await)

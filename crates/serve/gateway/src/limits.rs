@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use tidewater_api::CHUNK_ROWS_MAX;
-use tidewater_model::IndexNode;
+use tidewater_model::{BATCH_UPDATES_MAX, IndexNode};
 use tidewater_query::SQL_BYTES_MAX;
 
 /// Something that requests hold, of which a gateway has only so much.
@@ -111,10 +111,14 @@ pub const RATE_BURST: Duration = Duration::from_millis(50);
 /// The bytes of bodies and chunks that one token may make a gateway take in each second. Beyond that its uploads wait.
 /// A stream of 200,000 updates a second as JSON is a twentieth of it.
 pub const UPLOAD_BYTES_PER_SECOND: u32 = 512 << 20;
-/// What it costs of that second to have the leader judge one source of a write, on the thread that supersteps need,
+/// What it costs of that second to judge one source of a write, for which all other writes wait,
 pub const JUDGED_SOURCE_COST: Duration = Duration::from_micros(5);
 /// and one run of its ids.
 pub const JUDGED_RUN_COST: Duration = Duration::from_nanos(500);
+/// The runs of ids that one token's writes may have on their way to the log. Its budgets of gaps can be passed by as many.
+pub const RUNS_UNDER_WAY_MAX: u64 = 2 * BATCH_UPDATES_MAX as u64;
+/// A write with no more than these is not counted, since connections are bounded too.
+pub const FREE_RUNS_MAX: u64 = 8;
 /// What a page of the list of sources costs: the leader may have to pass over all of them.
 pub const SOURCE_PAGE_COST: Duration = Duration::from_millis(2);
 

@@ -141,17 +141,6 @@ impl Control {
         self.propose(&ControlRecord::Marker).await
     }
 
-    /// The same, having taken a [lease](ControlRecord::Lease) up to this position of the update log.
-    pub async fn lease(&self, reach: Position) -> Result<(), ControlError> {
-        self.propose(&ControlRecord::Lease(reach)).await
-    }
-
-    /// Logs that the update log holds the record which it has just taken at this position, and reads up to that.
-    pub async fn note_acknowledged(&self, position: Position) -> Result<(), ControlError> {
-        let entry = self.host.updates.read_after(position.saturating_sub(1)).next().await?;
-        self.propose(&ControlRecord::Acknowledged(RecordId::new(entry.position, &entry.payload))).await
-    }
-
     /// Whether this epoch has ended, as of the log's true end.
     pub async fn has_superseded(&self, epoch: &Epoch) -> Result<bool, ControlError> {
         self.catch_up().await?;

@@ -19,7 +19,7 @@ use crate::results::{
 };
 use crate::rpc::{Request, ask, requests};
 use crate::sickness::CheckResults;
-use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
+use crate::sources::{SkippedMarks, SourcePage, SourceReport};
 use crate::store::Finding;
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
@@ -221,9 +221,7 @@ requests! {
         QueryPin { pin: PinId, query: PinnedQuery } -> Option<()>;
         /// Whether the logs work for it just now, in the way in which they have failed the asker.
         IsFreeOf { fault: LogFault } -> bool;
-        /// The leader's verdict, as of this position or a later one. `None` after a while.
-        Judge { position: Position, intent: Intent, budgets: SourceBudgets } -> Option<(Position, Verdict)>;
-        /// Likewise a page of the leader's list of sources.
+        /// A page of the leader's list of sources, as of this position or a later one. `None` after a while.
         Sources { position: Position, page: SourcePage } -> Option<(Position, Vec<SourceReport>)>;
         /// Likewise the marks that it skipped in these records.
         SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;

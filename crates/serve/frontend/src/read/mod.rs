@@ -36,7 +36,7 @@ use tidewater_protocol::homes::RANKING_BUCKET;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
-use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Sources, Verdict};
+use tidewater_protocol::sources::{SkippedMarks, SourcePage, SourceReport, Sources};
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
 pub use self::default_program::{DefaultProgram, DescribeProgram};
@@ -333,18 +333,6 @@ impl Reader {
     /// Pins a serving replica and this shadow at one cutoff, and returns them in that order.
     pub async fn pin_beside_shadow(&self, shadow: usize) -> Result<[Pin; 2], ReadError> {
         comparison::pin_both(&self.0, shadow).await
-    }
-
-    /// Whether a write may be made, as of `position` or later. The leader answers as soon as it has read that far,
-    /// without waiting for the superstep.
-    pub async fn judge(
-        &self,
-        intent: Intent,
-        budgets: SourceBudgets,
-        position: Position,
-        wait: Duration,
-    ) -> Result<Verdict, ReadError> {
-        Ok(self.ask_leader(to_worker::Judge { position, intent, budgets }, wait).await?.1)
     }
 
     /// Whether the leader has seen each of these updates' ids. It knows at least those of every completed superstep.

@@ -8,10 +8,8 @@ use axum::{Extension, Json};
 use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
-use tidewater_host::Log;
 use tidewater_model::{BATCH_UPDATES_MAX, Position, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
 use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
-use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::cluster::arrivals::{Arrival, outlast_pause};
@@ -20,11 +18,9 @@ use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, reserved_source};
+use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
-/// How much of the log a handover reads, before it asks the leader instead.
-const RIVAL_SEARCH_RECORDS_MAX: u64 = 20_000;
 
 /// The sources, with their owners, gaps and repeats
 ///
@@ -169,54 +165,32 @@ pub async fn hand_over(
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let handed_over = admitted.append().await?;
     // Only now, since any time may pass between a check and the append.
-    match ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over - 1).await {
+    match ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over).await {
         Err(refusal) if refusal.status == StatusCode::CONFLICT && given.is_none() => return Err(Arrival::overtaken()),
         // The leader gives an overtaken handover no effect.
         Err(refusal) if refusal.status == StatusCode::CONFLICT => return Err(refusal),
         outcome => outcome.map_err(Refusal::in_doubt)?,
     }
-    let (control, log) = (cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?);
-    announce_handover(control, log, handed_over).await.map_err(Refusal::in_doubt)?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     outlast_pause(&cluster).await;
     Ok(Json(Acknowledgement { position }))
 }
 
-/// Refuses a handover if the source has gone to another token since `as_of`. Handovers must work while no worker does,
-/// so the leader is asked only if the log has a rival, or has gone on too far to be read.
+/// Refuses the handover at this position if the source has gone to another token since `as_of`.
 async fn ensure_not_overtaken(
     cluster: &Cluster,
     source: &Source,
     token: &str,
     as_of: Position,
-    end: Position,
+    position: Position,
 ) -> Result<(), Refusal> {
-    let search = timeout(LEADER_LIMIT, may_have_rival(cluster.update_log().await?, source, token, as_of, end));
-    if search.await.unwrap_or(true)
-        && let Some(report) = report_of(cluster, source).await?
+    if let Some(report) = report_of(cluster, source, position).await?
         && report.handed_over > Some(as_of)
         && report.owner.as_deref() != Some(token)
     {
         return Err(Refusal::new(StatusCode::CONFLICT, format!("{source} has been handed to another token since")));
     }
     Ok(())
-}
-
-/// Whether a record after `as_of`, and up to `end`, may hand this source to another token.
-async fn may_have_rival(log: &dyn Log, wanted: &Source, heir: &str, as_of: Position, end: Position) -> bool {
-    let mut reader = log.read_after(as_of);
-    for position in as_of..end {
-        let Ok(entry) = reader.next().await else { return true };
-        let is_rival = matches!(
-            Record::decode(&entry.payload),
-            Ok(Record::Source(SourceChange::HandOver { source, token } | SourceChange::HandOverAsOf { source, token, .. }))
-                if source == *wanted && token != heir
-        );
-        if is_rival || position - as_of >= RIVAL_SEARCH_RECORDS_MAX {
-            return true;
-        }
-    }
-    false
 }
 
 /// A handover makes its source if need be. But a feed that finds these marks takes a partition's used ids for its own,
@@ -226,7 +200,7 @@ async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(),
     if !matches!(parts[..], ["kafka", _, .., partition, "read" | "void"] if partition.parse::<u32>().is_ok()) {
         return Ok(());
     }
-    if report_of(cluster, source).await?.is_some() {
+    if report_of(cluster, source, cluster.confirmed_end().await?).await?.is_some() {
         return Ok(());
     }
     let detail = format!(
@@ -236,9 +210,9 @@ async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(),
     Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }
 
-async fn report_of(cluster: &Cluster, source: &Source) -> Result<Option<SourceReport>, Refusal> {
+/// As of this position or a later one. Handovers must work while no worker does, so the leader is not asked.
+async fn report_of(cluster: &Cluster, source: &Source, position: Position) -> Result<Option<SourceReport>, Refusal> {
     let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
-    let end = cluster.confirmed_end().await?;
-    let (_, listed) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
+    let (_, listed) = cluster.outcomes().await?.look(position, |sources| sources.list(&page)).await?;
     Ok(listed.into_iter().find(|report| report.source == *source))
 }

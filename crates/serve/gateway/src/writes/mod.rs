@@ -1,19 +1,17 @@
 //! The one door into the update log: whether a write may be logged, and logging it.
 //!
 //! Every write meets the same budgets, whatever its kind: the [backlog](admission) that supersteps have yet to apply,
-//! the workers' [memory](room), its token's [sources and gaps](grants), and an analyst's allowance of the log.
+//! the workers' [memory](room), its token's [sources and gaps](owners), and an analyst's allowance of the log.
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
 mod bookings;
 mod dating;
 mod declared;
-mod grants;
-mod handovers;
 pub mod indexes;
 mod log_tail;
-mod logged_gaps;
 mod memory_admission;
+mod owners;
 mod reserved;
 mod too_late;
 mod unlogged;
@@ -39,16 +37,14 @@ use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Intent, Sources, Tally};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
-pub use self::grants::LEADER_LIMIT;
-use self::grants::SourceGrants;
-pub use self::handovers::announce as announce_handover;
 use self::memory_admission::{MemoryAdmission, Reservation};
+use self::owners::Owners;
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
 use self::too_late::LatestCall;
@@ -64,6 +60,9 @@ use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
 use crate::status::timeline::Timeline;
+
+/// How long a request waits for one answer from the leader.
+pub const LEADER_LIMIT: Duration = Duration::from_secs(4);
 
 /// A record that a caller wants logged, with all that the budgets need to know of it.
 pub struct Write {
@@ -119,8 +118,7 @@ pub struct Admitted<'a> {
     record: Bytes,
     updates: u64,
     reservation: Option<Reservation<'a>>,
-    /// As of which its sources were its token's.
-    horizon: Option<Position>,
+    turn: Option<OwnedSemaphorePermit>,
     /// Whether its writer is to be told what has become of it. An order is not, since it must work while nothing else does.
     has_outcome: bool,
 }
@@ -157,9 +155,10 @@ impl Admitted<'_> {
     }
 
     /// The same, for a writer that is told what its record is known by, and what has become of its updates.
-    pub async fn append_and_tally(self) -> Result<Logged, Refusal> {
+    pub async fn append_and_tally(mut self) -> Result<Logged, Refusal> {
         let (cluster, bytes, has_outcome) = (&self.writes.cluster, self.record.clone(), self.has_outcome);
-        let record = RecordId::new(self.append_and_confirm().await.map_err(Refusal::in_doubt)?, &bytes);
+        let _turn = self.turn.take();
+        let record = RecordId::new(self.append_and_count().await.map_err(Refusal::in_doubt)?, &bytes);
         if !has_outcome {
             return Ok(Logged { record, tally: Tally::default() });
         }
@@ -167,8 +166,8 @@ impl Admitted<'_> {
         Ok(Logged { record, tally: outcome? })
     }
 
-    async fn append_and_confirm(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation, horizon, .. } = self;
+    async fn append_and_count(self) -> Result<Position, Refusal> {
+        let Self { writes, kind, record, updates, reservation, .. } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -177,11 +176,6 @@ impl Admitted<'_> {
         writes.timeline.acknowledged(position, updates, began);
         writes.admission().acknowledged(kind, position, updates, bytes as u64, Instant::now());
         writes.metrics.note_append(updates, began.elapsed());
-        // Only now, since any time may pass between a check and the append.
-        if let Some(horizon) = horizon {
-            let (reader, log) = (writes.cluster.reader(START_WAIT).await?, writes.cluster.update_log().await?);
-            writes.grants.ensure_still(horizon, position, reader, log).await?;
-        }
         Ok(position)
     }
 }
@@ -195,7 +189,7 @@ pub struct Writes {
     parsers: Semaphore,
     chunk_checks: Semaphore,
     admission: Mutex<Admission>,
-    grants: SourceGrants,
+    owners: Owners,
     declarations: Declarations,
     room: MemoryAdmission,
     unsent_credits: UnsentCredits,
@@ -218,7 +212,7 @@ impl Writes {
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
             latest_call: LatestCall::default(),
-            grants: SourceGrants::default(),
+            owners: Owners::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
             unsent_credits: UnsentCredits::default(),
@@ -257,31 +251,30 @@ impl Writes {
         let is_placed = is_first_import && self.is_placing_imports();
         let reservation = self.reserve_room(demand, sketch, is_placed).await?;
         self.admission().admit(kind, Instant::now())?;
-        let (reader, log) = (self.cluster.reader(START_WAIT).await?, self.cluster.update_log().await?);
-        let mut budgets = grants::budgets(reader)?;
+        let mut budgets = owners::budgets(&self.cluster).await?;
         // A token takes only one source for these in an epoch, and without it could not even flag a number.
         if reserved.is_reservation() {
             budgets.sources_per_token = u64::MAX;
         }
-        let horizon = self.grants.horizon(&intent, reader, log).await?;
-        if let Some(claim) = self.grants.ensure(caller, &intent, &self.cluster, budgets).await? {
+        let turn = self.owners.take_turn(&intent).await;
+        self.cluster.outcomes().await?.await_current().await?;
+        if let Some(claim) = self.owners.ensure(caller, &intent, &self.cluster, budgets).await? {
             let encoded = claim.encode();
             let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
             spend_allowance(caller, &encoded)?;
-            let position = log.append(encoded).await?;
+            let position = self.cluster.writer(START_WAIT).await?.append(encoded).await?;
             if let Some(reservation) = reservation {
                 reservation.logged_at(position);
             }
-            self.grants.confirm(caller, &intent, reader, position, budgets).await?;
+            owners::confirm(caller, &intent, &self.cluster, position, budgets).await?;
         }
-        self.cluster.outcomes().await?.await_current().await?;
         // A large import's rows lie within their own files' spans, and are too many to be read twice.
         if let Some(times) = guarded_times.filter(|_| matches!(kind, Kind::Batch)) {
             self.ensure_outside_spans(&record, times).await?;
         }
         spend_allowance(caller, &record)?;
         let record = if intent.may_meet_a_feed() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, has_outcome: true })
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, turn, has_outcome: true })
     }
 
     /// Keeps a write that a file's span makes void out of the log, unless the file takes that span meanwhile.
@@ -353,7 +346,7 @@ impl Writes {
             record: encoded,
             updates: 0,
             reservation,
-            horizon: None,
+            turn: None,
             has_outcome: false,
         })
     }
@@ -379,7 +372,7 @@ impl Writes {
             record,
             updates: 0,
             reservation: None,
-            horizon: None,
+            turn: None,
             has_outcome: false,
         }
         .append()
@@ -394,8 +387,8 @@ impl Writes {
             // Without its declaration nobody can tell whose it is. It is left to lapse, which delays results by 20 s.
             let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end_hint().await?) };
             let intent = Intent::without_ids(Some(token), import.sources.first().cloned());
-            let reader = self.cluster.reader(START_WAIT).await?;
-            self.grants.ensure(caller, &intent, &self.cluster, grants::budgets(reader)?).await?;
+            self.cluster.outcomes().await?.look(began, |_| ()).await?;
+            self.owners.ensure(caller, &intent, &self.cluster, owners::budgets(&self.cluster).await?).await?;
         }
         self.admit_order(caller, &Record::Source(SourceChange::EndImport { began })).await?.append().await
     }
@@ -442,7 +435,6 @@ impl Writes {
     pub fn forget_applied(&self) {
         if let Some((summary, _)) = self.cluster.memory() {
             self.room.forget_until(summary.stamp.cutoff);
-            self.grants.forget_until(summary.stamp.cutoff);
         }
     }
 

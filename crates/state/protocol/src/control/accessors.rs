@@ -169,11 +169,6 @@ impl ControlState {
         &self.orders
     }
 
-    /// The furthest that any [lease](super::ControlRecord::Lease) reaches.
-    pub fn leased(&self) -> Position {
-        self.leased
-    }
-
     /// How far the update log may be trimmed.
     pub fn retention(&self) -> &Retention {
         &self.retention

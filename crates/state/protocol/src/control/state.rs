@@ -121,13 +121,13 @@ pub enum ControlRecord {
     Greeting(u64),
     /// A new name, from whoever has the logs to itself.
     Rename(String),
-    /// A gateway has acknowledged this record of the update log, which hands a source over.
+    /// An earlier release has acknowledged this record of the update log, which hands a source over.
     Acknowledged(RecordId),
     /// Where the cluster's coordinators and store are. The first wins.
     Settle(Site),
     /// The same, from a node that has shown itself to be the cluster's.
     Move(Site),
-    /// A gateway counts on no later handover shutting anyone out up to this position of the update log.
+    /// An earlier release's gateway counted on no later handover shutting anyone out up to this position.
     Lease(Position),
     /// The update log lacks this acknowledged write. No epoch runs until it is found, or a `Skip` accepts its loss.
     Lost(RecordId),

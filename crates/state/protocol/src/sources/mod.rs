@@ -1,7 +1,7 @@
 //! What the log has said of each source: the ids that it has used, and the token that owns it.
 //!
 //! This is a pure function of the log, and part of every checkpoint. It refuses nothing that may have been
-//! acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
+//! acknowledged. Gateways do the refusing, by the [`Verdict`]s of their own copies.
 
 mod closed;
 mod feeds;
@@ -536,7 +536,7 @@ impl Sources {
             };
             seen.would_grow(runs).then_some(refusal)
         });
-        too_many_gaps.or(ownership).unwrap_or(Verdict::Granted { handovers: self.handovers })
+        too_many_gaps.or(ownership).unwrap_or(Verdict::Granted)
     }
 
     /// `None` if all are the token's already. A gateway without tokens lets anyone write any source.

@@ -24,14 +24,14 @@ fn claim(sources: &mut Sources, token: &str, names: &[&str]) -> Verdict {
 #[test]
 fn the_first_claim_wins_whole_or_not_at_all_until_a_handover() {
     let mut sources = Sources::default();
-    assert_eq!(claim(&mut sources, "feed", &["a"]), Verdict::Granted { handovers: 0 });
+    assert_eq!(claim(&mut sources, "feed", &["a"]), Verdict::Granted);
     assert_eq!(claim(&mut sources, "other", &["b", "a"]), Verdict::Foreign(source("a")));
     assert_eq!(claim(&mut sources, "feed", &["b", "c"]), Verdict::TooManySources { held: 1, new: 2 });
-    assert_eq!(claim(&mut sources, "feed", &["a", "b", "b"]), Verdict::Granted { handovers: 0 });
+    assert_eq!(claim(&mut sources, "feed", &["a", "b", "b"]), Verdict::Granted);
     sources.apply(1, SourceChange::HandOver { source: source("a"), token: "other".into() });
     assert_eq!(claim(&mut sources, "feed", &["a"]), Verdict::Foreign(source("a")));
-    assert_eq!(claim(&mut sources, "other", &["a"]), Verdict::Granted { handovers: 1 });
-    assert_eq!(claim(&mut sources, "feed", &["c"]), Verdict::Granted { handovers: 1 });
+    assert_eq!(claim(&mut sources, "other", &["a"]), Verdict::Granted);
+    assert_eq!(claim(&mut sources, "feed", &["c"]), Verdict::Granted);
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_source_over_its_budget_may_only_repeat_fill_or_close() {
     (0..=BUDGETS.gaps_per_source).for_each(|number| _ = sources.admit(&name, 4 * number + 2..=4 * number + 2));
     let is_granted = |sources: &Sources, seqs: &[u64]| {
         let intent = Intent::new(None, seqs.iter().map(|&seq| (&name, seq..=seq)));
-        matches!(sources.judge(&intent, BUDGETS), Verdict::Granted { .. })
+        matches!(sources.judge(&intent, BUDGETS), Verdict::Granted)
     };
     assert_eq!(sources.figures(BUDGETS).over_budget, [source("a")]);
     assert!(!is_granted(&sources, &[4]) && !is_granted(&sources, &[2, 6, 8]));
@@ -67,11 +67,11 @@ fn a_tokens_gaps_count_together_and_go_with_a_source_that_is_handed_over() {
     for name in ["s0", "new"] {
         assert_eq!(judge(&sources, "feed", name, 4), Verdict::TooManyGapsInAll { gaps: 1_100_000 });
     }
-    assert_eq!(judge(&sources, "feed", "s0", 3), Verdict::Granted { handovers: 0 });
+    assert_eq!(judge(&sources, "feed", "s0", 3), Verdict::Granted);
     assert_eq!(judge(&sources, "other", "new", 4), Verdict::Unclaimed(vec![source("new")]));
 
     sources.apply(2, SourceChange::HandOver { source: source("s9"), token: "other".into() });
-    assert_eq!(judge(&sources, "feed", "s0", 4), Verdict::Granted { handovers: 1 });
+    assert_eq!(judge(&sources, "feed", "s0", 4), Verdict::Granted);
 }
 
 #[test]
@@ -152,11 +152,11 @@ fn no_token_makes_a_feeds_sign_over_another_tokens_source() {
         }
         let mut write = Intent::without_ids(Some("owner"), [source(owned)]);
         write.keep_off_feeds();
-        assert_eq!(sources.judge(&write, BUDGETS), Verdict::Granted { handovers: 0 });
-        assert_eq!(claim(&mut sources, "other", &["kafka:more:0:read"]), Verdict::Granted { handovers: 0 });
+        assert_eq!(sources.judge(&write, BUDGETS), Verdict::Granted);
+        assert_eq!(claim(&mut sources, "other", &["kafka:more:0:read"]), Verdict::Granted);
 
         sources.apply(2, SourceChange::HandOver { source: source(owned), token: "feed".into() });
-        assert_eq!(claim(&mut sources, "feed", &["kafka:calls:0:lost"]), Verdict::Granted { handovers: 1 });
+        assert_eq!(claim(&mut sources, "feed", &["kafka:calls:0:lost"]), Verdict::Granted);
     }
 }
 

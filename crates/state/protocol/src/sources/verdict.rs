@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Source, SourceChange};
 
 use super::SourceBudgets;
@@ -13,7 +12,7 @@ use super::feeds::{signs_barring, topic_of_partition};
 const RATIONED_SOURCES: u64 = 1_000;
 
 /// The ids that a writer means to use.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Intent {
     token: Option<String>,
     /// In order, and no two touch.
@@ -24,19 +23,19 @@ pub struct Intent {
 }
 
 /// Says that the ids of an intent's one source are to be closed, and not used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Closing {
     pub last: u64,
     /// Whether all below that are meant, and not just some runs.
     pub is_from_zero: bool,
 }
 
-/// What the leader says to an [`Intent`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What the sources say to an [`Intent`].
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Verdict {
-    /// The sources are the token's, and stay so for as long as the count of handovers is this.
-    Granted { handovers: u64 },
+    /// The sources are the token's.
+    Granted,
     /// These must be claimed first, and nothing else stands in the way.
     Unclaimed(Vec<Source>),
     /// This one is another token's.
