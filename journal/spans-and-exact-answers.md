@@ -71,7 +71,7 @@ tidewater bench --log kafka --fields --window 7d --programs suspicion --subscrib
 
 The delays mostly follow the last row, so they show neither a gain nor a loss. Two gateways say nothing of twenty.
 
-A gateway that starts while the log is trimmed and no worker answers takes no write until one does. It used to take one batch on trust.
+A gateway that starts while the log is trimmed and no worker answers took no write until one did. It now reads the sources from the newest checkpoint.
 
 ## Clients
 

@@ -141,6 +141,8 @@ pub(crate) mod write_outcomes {
     pub(crate) const WAIT: Duration = Duration::from_secs(5);
     /// A gateway that has not read what a superstep had so long ago goes on from the leader's copy of the sources.
     pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
+    /// A store that takes longer over a checkpoint's sources is left for another try at the leader.
+    pub(crate) const STORE_LIMIT: Duration = Duration::from_secs(10);
     /// The outcomes of so many records are kept, which is more than are logged while a write waits for the witnesses.
     pub(crate) const KEPT_MAX: usize = 1 << 16;
 }

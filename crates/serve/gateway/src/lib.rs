@@ -36,6 +36,7 @@ mod writes;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tidewater_frontend::ReadSources;
 use tidewater_host::{Host, Store};
 use tidewater_protocol::error::ControlError;
 use tokio::net::TcpListener;
@@ -68,7 +69,8 @@ use crate::state::GatewayState;
 ///     imports_in_store_only: false,
 ///     imports_have_communities: false,
 /// };
-/// let gateway = Gateway::new(host, None, &config, KnownPrograms::default())?;
+/// # let read_sources: tidewater_frontend::ReadSources = |_, _| unimplemented!();
+/// let gateway = Gateway::new(host, None, &config, KnownPrograms::default(), read_sources)?;
 /// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
 /// Err(gateway.serve(listener, Box::pin(async {})).await.into())
 /// # }
@@ -86,10 +88,11 @@ impl Gateway {
         past: Option<Arc<dyn Store>>,
         config: &GatewayConfig,
         programs: KnownPrograms,
+        read_sources: ReadSources,
     ) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         Ok(Self {
-            state: GatewayState::new(host, past, Security::open(config)?, programs, config),
+            state: GatewayState::new(host, past, Security::open(config)?, programs, read_sources, config),
             tls,
             insecure: config.insecure,
         })

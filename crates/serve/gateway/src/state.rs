@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
-use tidewater_frontend::DefaultProgram;
-use tidewater_frontend::Reader;
+use tidewater_frontend::{DefaultProgram, ReadSources, Reader};
 use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
@@ -63,10 +62,11 @@ impl GatewayState {
         past: Option<Arc<dyn Store>>,
         security: Security,
         KnownPrograms { resolve: resolve_programs, describe, scorers }: KnownPrograms,
+        read_sources: ReadSources,
         config: &GatewayConfig,
     ) -> Self {
         let screening_bytes = config.screening_bytes.unwrap_or(SCREENING_BYTES);
-        let cluster = Arc::new(Cluster::new(host, DefaultProgram::new(describe), screening_bytes));
+        let cluster = Arc::new(Cluster::new(host, DefaultProgram::new(describe), screening_bytes, read_sources));
         let metrics = Arc::new(Metrics::new());
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {

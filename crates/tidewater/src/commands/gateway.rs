@@ -13,6 +13,7 @@ use tidewater_host::LogError;
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
 use tidewater_settings::{self as settings, Settings};
+use tidewater_worker::checkpoint::portable::read_sources;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
@@ -44,7 +45,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
 
     let host = node::host(&settings, None)?;
     let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
-    let gateway = Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers)).map_err(fatal)?;
+    let gateway = Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers), read_sources).map_err(fatal)?;
     crate::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);

@@ -73,6 +73,19 @@ pub async fn trim_past(cluster: &Cluster, position: Position) {
     .await;
 }
 
+#[tokio::test]
+async fn a_gateway_that_starts_on_a_trimmed_log_while_no_worker_answers_takes_writes_and_knows_the_used_ids() {
+    let cluster = start(&["--workers=1", "--trim-after=10ms", "--checkpoint-interval=100ms"]).await;
+    trim_past(&cluster, apply(&cluster, "first", &[insert(1, 2, 1, 1)]).await).await;
+    cluster.node("worker-0").freeze();
+    let gateway = cluster.node("gateway-0");
+    gateway.kill();
+    cluster.successor(&gateway);
+    let batch = Batch::numbered(Source::new("first").unwrap(), 0, [Change::Expire { src: 1, dst: 2 }; 3]);
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
+    assert_eq!(client.write_with(&batch, counting()).await.unwrap().repeats, 1);
+}
+
 /// Until the original is back, a copy of the store is a store that has been moved for good. So the log is trimmed into it.
 #[tokio::test]
 async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one_brings_everything_back() {

@@ -11,6 +11,7 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Activity, Change, MarkNote, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::sources::Sources;
 use tidewater_protocol::store::checkpoint_keys::{Kind, name};
 use tidewater_protocol::store::checkpoint_objects::{
     OBJECT, open, open_envelope, seal_envelope, split_part, without_key,
@@ -44,6 +45,12 @@ pub fn take_in(checkpoint: &Checkpoint, name: &str, object: &[u8]) -> Result<Byt
 pub fn read_sequencer(checkpoint: &Checkpoint, object: &[u8]) -> Result<Sequencer, FormatError> {
     let sequencer = Sequencer::decode(open(&checkpoint.sequencer_name(), object)?)?;
     if sequencer.position() == checkpoint.cutoff { Ok(sequencer) } else { Err(FormatError::Malformed(OBJECT.name)) }
+}
+
+/// Reads the sources from that object, as it is stored.
+pub fn read_sources(checkpoint: &Checkpoint, stored: &[u8]) -> Result<Sources, FormatError> {
+    let (object, _) = take_out(checkpoint, &checkpoint.sequencer_name(), stored)?;
+    Ok(Sources::clone(read_sequencer(checkpoint, &object)?.sources()))
 }
 
 /// One of the things that make up a checkpoint's graph.

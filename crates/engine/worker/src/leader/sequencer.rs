@@ -143,7 +143,7 @@ impl Sequencer {
         self.log_checksum
     }
 
-    pub(super) fn sources(&self) -> &Arc<Sources> {
+    pub(crate) fn sources(&self) -> &Arc<Sources> {
         &self.sources
     }
 

@@ -24,7 +24,7 @@ use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
-pub use self::outcomes::{OutcomeUnknown, Outcomes};
+pub use self::outcomes::{OutcomeUnknown, Outcomes, ReadSources};
 pub use self::witnessed_log::UnverifiedLogs;
 use self::witnessed_log::WitnessedLog;
 

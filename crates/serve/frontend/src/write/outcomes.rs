@@ -1,9 +1,10 @@
 //! What has become of each record that a gateway has logged: which of its ids were repeats, and whether a span voided it.
 //!
 //! That depends on every record before it, through whichever gateway. The leader knows, but only at its next superstep,
-//! and writes must go on while it is down. So a gateway takes a copy of the leader's [`Sources`] once, and from then on
-//! follows the log with it. It reads a record while the witnesses read and sync that, so an acknowledgement is no later.
+//! and writes must go on while it is down. So a gateway takes a copy of the [`Sources`] once, from the leader or else from
+//! a checkpoint, and from then on follows the log with it. It reads a record while the witnesses read and sync that, so an acknowledgement is no later.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,18 +12,22 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidewater_cluster::control::Control;
 use tidewater_host::{RETRY_PAUSE, Task, Watched, race};
+use tidewater_model::format::FormatError;
 use tidewater_model::{Attributed, Omission, Position};
-use tidewater_protocol::control::{ControlState, Skips};
+use tidewater_protocol::control::{Checkpoint, ControlState, Skips};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Outcome, Sources, Tally};
 
 use crate::Reader;
-use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, WAIT};
+use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, STORE_LIMIT, WAIT};
 
 /// A gateway cannot say what becomes of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this gateway cannot yet tell which ids are used, since neither the update log nor the workers say; try again")]
+#[error("this gateway cannot yet tell which ids are used, since neither the update log, the workers nor the store say; try again")]
 pub struct OutcomeUnknown;
+
+/// Reads the sources from a checkpoint's [object](Checkpoint::sequencer_name), whose layout only workers know.
+pub type ReadSources = fn(&Checkpoint, &[u8]) -> Result<Sources, FormatError>;
 
 /// Follows the update log for as long as it is held.
 pub struct Outcomes {
@@ -63,9 +68,9 @@ impl History {
 
 impl Outcomes {
     /// Starts to follow the log of this reader's cluster.
-    pub fn follow(reader: &Reader) -> Self {
+    pub fn follow(reader: &Reader, read_sources: ReadSources) -> Self {
         let (control, known) = (reader.control().clone(), Arc::<Watched<Known>>::default());
-        let follower = Follower { reader: reader.clone(), known: Arc::clone(&known) };
+        let follower = Follower { reader: reader.clone(), known: Arc::clone(&known), read_sources };
         let _task = Task::spawn(&*control.host().runtime, async move { match follower.run().await {} });
         Self { control, known, _task }
     }
@@ -111,6 +116,7 @@ impl Outcomes {
 struct Follower {
     reader: Reader,
     known: Arc<Watched<Known>>,
+    read_sources: ReadSources,
 }
 
 impl Follower {
@@ -181,20 +187,40 @@ impl Follower {
         });
     }
 
-    /// Returns a leader's copy, if the log is not read up to `overdue`, or later falls behind the supersteps. It may be
+    /// Returns a copy, if the log is not read up to `overdue`, or later falls behind the supersteps. It may be
     /// long, trimmed or damaged.
     async fn await_later_copy(&self, mut overdue: Position) -> (Position, Sources) {
         let runtime = &self.reader.control().host().runtime;
         loop {
             while self.position() < overdue {
-                match self.reader.copy_sources(LAG_MAX).await {
-                    Ok((position, sources)) if self.position() < overdue.min(position) => return (position, sources),
+                let copy = match self.reader.copy_sources(LAG_MAX).await {
+                    Ok(copy) => Some(copy),
+                    Err(_) => self.copy_from_checkpoint().await,
+                };
+                match copy {
+                    Some((position, sources)) if self.position() < overdue.min(position) => return (position, sources),
                     _ => runtime.sleep(RETRY_PAUSE).await,
                 }
             }
             overdue = self.declared();
             runtime.sleep(LAG_MAX).await;
         }
+    }
+
+    /// From the newest that can be read, unless the log has been read as far.
+    async fn copy_from_checkpoint(&self) -> Option<(Position, Sources)> {
+        let control = self.reader.control();
+        let mut kept = control.read(|state| Vec::from_iter(state.checkpoints().cloned()));
+        kept.sort_by_key(|checkpoint| Reverse(checkpoint.cutoff));
+        for checkpoint in kept.iter().take_while(|checkpoint| checkpoint.cutoff > self.position()) {
+            let (host, key) = (control.host(), checkpoint.key_of(&checkpoint.sequencer_name()));
+            if let Some(Ok(object)) = host.runtime.within(STORE_LIMIT, host.store.get(&key)).await
+                && let Ok(sources) = (self.read_sources)(checkpoint, &object)
+            {
+                return Some((checkpoint.cutoff, sources));
+            }
+        }
+        None
     }
 
     fn position(&self) -> Position {
@@ -280,7 +306,8 @@ mod tests {
             let shown = Arc::<Watched<BTreeMap<_, _>>>::default();
             shown.update(|shown| shown.insert(1, instead));
             let updates = Arc::new(Distorted { log: Arc::clone(&host.updates), shown: Arc::clone(&shown) });
-            let outcomes = Outcomes::follow(&Frontend::connect(Host { updates, ..host.clone() }).await.unwrap().reader);
+            let reader = Frontend::connect(Host { updates, ..host.clone() }).await.unwrap().reader;
+            let outcomes = Outcomes::follow(&reader, |_, _| Err(FormatError::Malformed("checkpoint")));
             assert_eq!(other.writer.append(flag(1)).await, Ok(1));
             host.runtime.sleep(10 * LAG_MAX).await;
             if is_put_back {

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
 use tidewater_frontend::{
-    Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, Reader, Screener, ScreeningFigures, Writer,
+    Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, ReadSources, Reader, Screener, ScreeningFigures, Writer,
 };
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
@@ -45,13 +45,14 @@ pub struct Cluster {
     screener: SetOnce<Screener>,
     default_program: DefaultProgram,
     screening_bytes: u64,
+    read_sources: ReadSources,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
     ticks: Ticks,
 }
 
 impl Cluster {
-    pub fn new(host: Host, default_program: DefaultProgram, screening_bytes: u64) -> Self {
+    pub fn new(host: Host, default_program: DefaultProgram, screening_bytes: u64, read_sources: ReadSources) -> Self {
         Self {
             ticks: Ticks::begin(host.runtime.uptime()),
             host,
@@ -61,6 +62,7 @@ impl Cluster {
             screener: SetOnce::new(),
             default_program,
             screening_bytes,
+            read_sources,
             are_clocks_in_doubt: AtomicBool::new(false),
         }
     }
@@ -70,7 +72,7 @@ impl Cluster {
         admission.await;
         let screener = Screener::start(&frontend.reader, self.default_program.clone(), self.screening_bytes);
         let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok()
-            && self.outcomes.set(Outcomes::follow(&frontend.reader)).is_ok()
+            && self.outcomes.set(Outcomes::follow(&frontend.reader, self.read_sources)).is_ok()
             && self.screener.set(screener).is_ok();
         assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(frontend)
