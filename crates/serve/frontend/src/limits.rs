@@ -134,6 +134,21 @@ pub(crate) mod subscribe {
     pub(crate) const GAP_DELAY: Duration = Duration::from_secs(2);
 }
 
+pub(crate) mod write_backlog {
+    use std::ops::Range;
+
+    use super::Duration;
+
+    /// Records that come within this time are kept as one.
+    pub(crate) const GRAIN: Duration = Duration::from_millis(10);
+    /// Supersteps are behind while an update has waited this long. They take a quarter of a second's work at a time.
+    pub(crate) const BEHIND: Duration = Duration::from_secs(1);
+    /// Their pace is taken over so long.
+    pub(crate) const PACE_SPAN: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
+    /// After so long without one, it is no longer known.
+    pub(crate) const STALL: Duration = Duration::from_secs(5);
+}
+
 pub(crate) mod write_outcomes {
     use super::Duration;
 

@@ -237,12 +237,14 @@ pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
 /// Chunks being unpacked at once.
 pub const CHUNK_CHECKS_MAX: usize = 4;
 
-/// Writes are refused once one that this gateway acknowledged has waited this long for a superstep,
-pub const LAG_MAX: Duration = Duration::from_secs(30);
-/// or once this many updates are waiting,
-pub const LAG_UPDATES_MAX: u64 = 16_000_000;
-/// or this many bytes of the log.
+/// A stream's writes are refused once the supersteps need this long for those that wait, or have stood still as long.
+pub const DRAIN_MAX: Duration = Duration::from_secs(30);
+/// An import's are refused sooner.
+pub const IMPORT_DRAIN_MAX: Duration = Duration::from_secs(5);
+/// The batches of one gateway that may wait, in bytes of the log.
 pub const LAG_BYTES_MAX: u64 = 1 << 30;
+/// So many imported rows may wait in any cluster.
+pub const LAG_ROWS_MIN: u64 = 16_000_000;
 /// A gateway takes one part in so many of the workers' room before it looks what other gateways have taken.
 pub const TRUSTED_SHARES_OF_ROOM: u64 = 8;
 /// It looks sooner if a write would not fit beside one like it for each record that it has not read, and this many more.

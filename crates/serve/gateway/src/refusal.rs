@@ -23,11 +23,13 @@ pub struct Refusal {
     pub stamp: Option<(Superstep, Position)>,
     pub is_cleared: bool,
     pub conflict: Option<Conflict>,
+    /// The seconds after which a 429 may be worth trying again.
+    pub retry_after: u16,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false, conflict: None }
+        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false, conflict: None, retry_after: 1 }
     }
 
     /// The request cannot be understood.
@@ -183,7 +185,7 @@ impl IntoResponse for Refusal {
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         match self.status {
-            StatusCode::TOO_MANY_REQUESTS => headers.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+            StatusCode::TOO_MANY_REQUESTS => headers.insert(RETRY_AFTER, self.retry_after.into()),
             StatusCode::UNAUTHORIZED => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
             _ => None,
         };

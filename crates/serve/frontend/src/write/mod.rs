@@ -7,6 +7,7 @@
 //! 2. [`with_whole_log`](tidewater_cluster::log::with_whole_log) shifts the positions of a restored cluster.
 //! 3. [`Appends`](tidewater_cluster::log::Appends) notes whether the append failed, for the gateway's health.
 
+mod backlog;
 mod last_write;
 mod outcomes;
 mod witnessed_log;
@@ -24,6 +25,7 @@ use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
+pub use self::backlog::Drain;
 pub use self::outcomes::{OutcomeUnknown, Outcomes, ReadSources};
 pub use self::witnessed_log::UnverifiedLogs;
 use self::witnessed_log::WitnessedLog;

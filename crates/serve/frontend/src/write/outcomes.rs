@@ -10,14 +10,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewater_cluster::control::Control;
 use tidewater_host::{RETRY_PAUSE, Task, Watched, race};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Attributed, Omission, Position};
+use tidewater_model::{Attributed, Omission, Position, Record};
 use tidewater_protocol::control::{Checkpoint, ControlState, Skips};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Outcome, Sources, Tally};
 
+use super::backlog::{Backlog, Drain};
 use crate::Reader;
 use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, STORE_LIMIT, WAIT};
 
@@ -31,7 +31,7 @@ pub type ReadSources = fn(&Checkpoint, &[u8]) -> Result<Sources, FormatError>;
 
 /// Follows the update log for as long as it is held.
 pub struct Outcomes {
-    control: Control,
+    reader: Reader,
     known: Arc<Watched<Known>>,
     _task: Task,
 }
@@ -44,6 +44,7 @@ struct Known {
     recent: VecDeque<(u64, Option<Box<Outcome>>)>,
     /// Whether the log has been found to have other records than were read.
     is_refuted: bool,
+    backlog: Backlog,
 }
 
 /// All that the control log says which changes the meaning of the update log's positions.
@@ -69,16 +70,16 @@ impl History {
 impl Outcomes {
     /// Starts to follow the log of this reader's cluster.
     pub fn follow(reader: &Reader, read_sources: ReadSources) -> Self {
-        let (control, known) = (reader.control().clone(), Arc::<Watched<Known>>::default());
+        let known = Arc::<Watched<Known>>::default();
         let follower = Follower { reader: reader.clone(), known: Arc::clone(&known), read_sources };
-        let _task = Task::spawn(&*control.host().runtime, async move { match follower.run().await {} });
-        Self { control, known, _task }
+        let _task = Task::spawn(&*reader.control().host().runtime, async move { match follower.run().await {} });
+        Self { reader: reader.clone(), known, _task }
     }
 
     /// Waits until the log has been followed as far as any superstep has. A record that is logged before that might be
     /// passed over for the leader's copy, and would have no outcome.
     pub async fn await_current(&self) -> Result<(), OutcomeUnknown> {
-        self.look(self.control.read(|state| state.declared().cutoff), |_| ()).await.map(drop)
+        self.look(self.reader.control().read(|state| state.declared().cutoff), |_| ()).await.map(drop)
     }
 
     /// Looks at the sources as of this position or a later one, which is returned too.
@@ -104,12 +105,21 @@ impl Outcomes {
         Ok(outcome.map_or(Ok(Tally::default()), |outcome| *outcome))
     }
 
+    /// When the supersteps will have applied all the batches that are logged. A first import's do not count.
+    pub fn drain(&self) -> Drain {
+        let (latest, now) = (self.reader.latest(), self.reader.control().host().runtime.now());
+        self.known.with(|known| {
+            known.backlog.note_cutoff(latest.map_or(0, |latest| latest.stamp.cutoff), now);
+            known.backlog.drain(now)
+        })
+    }
+
     async fn once_at<T>(&self, position: Position, look: impl Fn(&mut Known) -> T) -> Result<T, OutcomeUnknown> {
         let look = |known: &mut Known| (known.position >= position && !known.is_refuted).then(|| look(known));
         if let Some(seen) = self.known.with(look) {
             return Ok(seen);
         }
-        self.control.host().runtime.within(WAIT, self.known.until(look)).await.ok_or(OutcomeUnknown)
+        self.reader.control().host().runtime.within(WAIT, self.known.until(look)).await.ok_or(OutcomeUnknown)
     }
 }
 
@@ -177,7 +187,16 @@ impl Follower {
 
     /// A stray record is `None`. The cluster goes on only without it.
     fn take_in(&self, record: RecordId, logged: Option<Attributed>) {
+        let (latest, now) = (self.reader.latest(), self.reader.control().host().runtime.now());
+        let edges = || latest.as_ref().map_or(0, |latest| latest.value.edges());
         self.known.update(|known| {
+            let is_of_first_import = |source| known.sources.imports().of(source).is_some_and(|it| it.rows > edges());
+            if let Some(Attributed { record: Record::Batch(batch), .. }) = &logged
+                && !batch.sources.iter().all(is_of_first_import)
+            {
+                known.backlog.note_logged(record.position, batch.updates.len() as u64, now);
+            }
+            known.backlog.note_cutoff(latest.as_ref().map_or(0, |latest| latest.stamp.cutoff), now);
             let outcome = logged.map(|logged| known.sources.take_in(record.position, logged));
             if known.recent.len() == KEPT_MAX {
                 known.recent.pop_front();
@@ -240,7 +259,7 @@ mod tests {
     use bytes::Bytes;
     use itertools::Itertools;
     use tidewater_host::{Entry, Host, Log, LogError, LogReader};
-    use tidewater_model::{Batch, Change, Record, Source};
+    use tidewater_model::{Batch, Change, Source};
     use tidewater_testkit::example_cluster;
 
     use super::*;

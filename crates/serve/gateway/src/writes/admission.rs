@@ -1,16 +1,19 @@
 //! Whether supersteps are keeping up well enough to take a write.
 //!
-//! The log takes updates faster than supersteps apply them, so something must push back. Each gateway remembers what it
-//! has acknowledged and no superstep yet includes, and refuses more once that is too old or too much.
-//! An import may run much further ahead than batches, so the two are counted apart.
+//! The log takes updates faster than supersteps apply them, so something must push back. That goes by the time which they
+//! need for all that is waiting: imports are refused first, then streams, and flags never.
+//!
+//! A gateway also bounds what it has acknowledged itself. An import may run much further ahead than batches, so the two are
+//! counted apart.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use tidewater_frontend::Drain;
 use tidewater_model::Position;
 
 use crate::limits::{
-    FIRST_IMPORT_ROWS_PER_WORKER_MAX, LAG_BYTES_MAX, LAG_MAX, LAG_ROWS_PER_WORKER_MAX, LAG_UPDATES_MAX,
+    DRAIN_MAX, FIRST_IMPORT_ROWS_PER_WORKER_MAX, IMPORT_DRAIN_MAX, LAG_BYTES_MAX, LAG_ROWS_PER_WORKER_MAX, LAG_ROWS_MIN,
 };
 use crate::refusal::Refusal;
 
@@ -33,6 +36,15 @@ pub enum Kind {
     Import,
 }
 
+/// How long a write can be put off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Import,
+    Stream,
+    /// Marks, and the ids for them.
+    Flags,
+}
+
 #[derive(Default)]
 struct Backlog {
     waiting: VecDeque<Waiting>,
@@ -48,17 +60,26 @@ struct Waiting {
 }
 
 impl Admission {
-    pub fn admit(&self, kind: Kind, now: Instant) -> Result<(), Refusal> {
+    pub fn admit(&self, kind: Kind, urgency: Urgency, drain: Drain, now: Instant) -> Result<(), Refusal> {
+        let (needed, allowed) = match (urgency, drain) {
+            (Urgency::Flags, _) => return Ok(()),
+            (Urgency::Import, Drain::In(time)) => (time, IMPORT_DRAIN_MAX),
+            // The supersteps may be waiting for this very import.
+            (_, Drain::Unmeasured(_)) if matches!(kind, Kind::Import) => (Duration::ZERO, DRAIN_MAX),
+            (_, Drain::In(time) | Drain::Unmeasured(time)) => (time, DRAIN_MAX),
+        };
+        if let Some(excess) = needed.checked_sub(allowed).filter(|excess| !excess.is_zero()) {
+            let (needed, allowed) = (needed.as_secs(), allowed.as_secs());
+            let refusal = Refusal::busy(format!("supersteps are {needed} s behind, and this write allows {allowed} s"));
+            // Nobody knows when a stall will end.
+            let wait = if matches!(drain, Drain::In(_)) { excess.min(DRAIN_MAX).as_secs() as u16 } else { 0 };
+            return Err(Refusal { retry_after: wait + 1, ..refusal });
+        }
         let [batches, imports] = &self.backlogs;
-        let is_batch = matches!(kind, Kind::Batch);
         // A batch would wait behind an import's rows, so they count against it too.
         let budget = if imports.updates > self.rows_max() {
             format!("{} imported rows", self.rows_max())
-        } else if is_batch && batches.lag(now).0 > LAG_MAX {
-            format!("{} s", LAG_MAX.as_secs())
-        } else if is_batch && batches.updates > LAG_UPDATES_MAX {
-            format!("{LAG_UPDATES_MAX} updates")
-        } else if is_batch && batches.bytes > LAG_BYTES_MAX {
+        } else if matches!(kind, Kind::Batch) && batches.bytes > LAG_BYTES_MAX {
             format!("{LAG_BYTES_MAX} bytes")
         } else {
             return Ok(());
@@ -114,7 +135,7 @@ impl Admission {
         } else {
             LAG_ROWS_PER_WORKER_MAX
         };
-        LAG_UPDATES_MAX.max(self.workers * each).max(self.edges)
+        LAG_ROWS_MIN.max(self.workers * each).max(self.edges)
     }
 }
 
@@ -128,31 +149,46 @@ impl Backlog {
 mod tests {
     use super::*;
 
+    impl Admission {
+        /// As if no stream's batch were waiting.
+        fn admit_alone(&self, kind: Kind, now: Instant) -> Result<(), Refusal> {
+            let urgency = if matches!(kind, Kind::Batch) { Urgency::Stream } else { Urgency::Import };
+            self.admit(kind, urgency, Drain::Unmeasured(Duration::ZERO), now)
+        }
+    }
+
     #[test]
-    fn writes_are_refused_while_supersteps_lag_in_time_or_in_number() {
-        let (mut admission, start) = (Admission::default(), Instant::now());
-        let late = start + 2 * LAG_MAX;
-        admission.acknowledged(Kind::Batch, 1, 1, 0, start);
-        assert_eq!(admission.admit(Kind::Batch, start + LAG_MAX), Ok(()));
-        assert!(admission.admit(Kind::Batch, late).is_err());
-        admission.acknowledged(Kind::Batch, 2, LAG_UPDATES_MAX + 1, 0, late);
-        admission.completed(1, 1, 0);
-        assert!(admission.admit(Kind::Batch, late).is_err());
-        admission.completed(2, 1, 0);
-        assert_eq!(admission.admit(Kind::Batch, late + 2 * LAG_MAX), Ok(()));
+    fn imports_are_refused_first_and_flags_never_and_each_is_told_when_to_come_back() {
+        let (mut admission, now, seconds) = (Admission::default(), Instant::now(), Duration::from_secs);
+        let writes = [
+            (Kind::Import, Urgency::Import),
+            (Kind::Batch, Urgency::Import),
+            (Kind::Batch, Urgency::Stream),
+            (Kind::Batch, Urgency::Flags),
+        ];
+        let waits = |admission: &Admission, drain| {
+            writes.map(|(kind, urgency)| admission.admit(kind, urgency, drain, now).map_or_else(|it| it.retry_after, |()| 0))
+        };
+        assert_eq!(waits(&admission, Drain::In(seconds(5))), [0, 0, 0, 0]);
+        assert_eq!(waits(&admission, Drain::In(seconds(12))), [8, 8, 0, 0]);
+        assert_eq!(waits(&admission, Drain::In(seconds(40))), [31, 31, 11, 0]);
+        assert_eq!(waits(&admission, Drain::Unmeasured(seconds(30))), [0, 0, 0, 0]);
+        assert_eq!(waits(&admission, Drain::Unmeasured(seconds(31))), [0, 1, 1, 0]);
+        admission.acknowledged(Kind::Import, 1, u64::MAX, 0, now);
+        assert_eq!(waits(&admission, Drain::Unmeasured(Duration::ZERO)), [1, 1, 1, 0]);
     }
 
     #[test]
     fn an_import_may_run_ahead_by_so_much_for_each_worker_before_it_holds_up_any_write() {
         let (mut admission, start) = (Admission::default(), Instant::now());
-        let late = start + 2 * LAG_MAX;
+        let late = start + 2 * DRAIN_MAX;
         admission.completed(0, 100, 1_000_000);
         admission.acknowledged(Kind::Import, 1, 100 * LAG_ROWS_PER_WORKER_MAX, 0, start);
-        assert_eq!(admission.admit(Kind::Import, late), Ok(()));
-        assert_eq!(admission.admit(Kind::Batch, late), Ok(()));
+        assert_eq!(admission.admit_alone(Kind::Import, late), Ok(()));
+        assert_eq!(admission.admit_alone(Kind::Batch, late), Ok(()));
         admission.acknowledged(Kind::Import, 2, 1, 0, late);
-        assert!(admission.admit(Kind::Import, late).is_err());
-        assert!(admission.admit(Kind::Batch, late).is_err());
+        assert!(admission.admit_alone(Kind::Import, late).is_err());
+        assert!(admission.admit_alone(Kind::Batch, late).is_err());
     }
 
     #[test]
@@ -164,7 +200,7 @@ mod tests {
             admission.completed(0, 40, edges);
             admission.note_import(declared_rows);
             admission.acknowledged(Kind::Import, 1, rows, 0, now);
-            admission.admit(Kind::Import, now).is_ok()
+            admission.admit_alone(Kind::Import, now).is_ok()
         };
         let scenes = [(0, 3_000_000_000), (0, 0), (1_000_000, 1_000_000), (rows, 0)];
         assert_eq!(scenes.map(is_taken), [true, false, false, true]);
@@ -179,7 +215,7 @@ mod tests {
             if !(200..200 + 20 * 29).contains(&position) {
                 admission.completed(position.saturating_sub(10), 56, 3_000_000_000);
             }
-            assert_eq!(admission.admit(Kind::Batch, now), Ok(()));
+            assert_eq!(admission.admit_alone(Kind::Batch, now), Ok(()));
             admission.acknowledged(Kind::Batch, position, 10_000, 10_000 * 110, now);
         }
     }
@@ -188,8 +224,8 @@ mod tests {
     fn records_without_updates_count_by_their_bytes() {
         let (mut admission, now) = (Admission::default(), Instant::now());
         admission.acknowledged(Kind::Batch, 1, 0, LAG_BYTES_MAX + 1, now);
-        assert!(admission.admit(Kind::Batch, now).unwrap_err().detail.contains("bytes"));
+        assert!(admission.admit_alone(Kind::Batch, now).unwrap_err().detail.contains("bytes"));
         admission.completed(1, 1, 0);
-        assert_eq!(admission.admit(Kind::Batch, now), Ok(()));
+        assert_eq!(admission.admit_alone(Kind::Batch, now), Ok(()));
     }
 }

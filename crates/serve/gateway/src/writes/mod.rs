@@ -39,7 +39,7 @@ use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Intent, Sources, Tally};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-use self::admission::Admission;
+use self::admission::{Admission, Urgency};
 pub use self::admission::Kind;
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
@@ -71,6 +71,7 @@ pub struct Write {
     sketch: Option<GraphSketch>,
     intent: Intent,
     reserved: ReservedUse,
+    is_of_import: bool,
     is_first_import: bool,
     /// From its earliest call to its latest, if one within a file's span would make it void.
     guarded_times: Option<[Time; 2]>,
@@ -87,6 +88,7 @@ impl Write {
             sketch: None,
             intent,
             reserved: ReservedUse::of(record),
+            is_of_import: matches!(record, Record::Bulk(_)),
             is_first_import: false,
             guarded_times: record.guarded_times(),
         }
@@ -237,7 +239,7 @@ impl Writes {
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
-        let Write { record, demand, sketch, mut intent, reserved, is_first_import, guarded_times } = write;
+        let Write { record, demand, sketch, mut intent, reserved, is_of_import, is_first_import, guarded_times } = write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
         reserved.ensure_not_ahead(&self.cluster).await?;
@@ -250,14 +252,22 @@ impl Writes {
         }
         let is_placed = is_first_import && self.is_placing_imports();
         let reservation = self.reserve_room(demand, sketch, is_placed).await?;
-        self.admission().admit(kind, Instant::now())?;
+        let urgency = if (demand.updates > 0 && demand.is_only_marks()) || reserved.is_reservation() {
+            Urgency::Flags
+        } else if is_of_import {
+            Urgency::Import
+        } else {
+            Urgency::Stream
+        };
+        let outcomes = self.cluster.outcomes().await?;
+        self.admission().admit(kind, urgency, outcomes.drain(), Instant::now())?;
         let mut budgets = owners::budgets(&self.cluster).await?;
         // A token takes only one source for these in an epoch, and without it could not even flag a number.
         if reserved.is_reservation() {
             budgets.sources_per_token = u64::MAX;
         }
         let turn = self.owners.take_turn(&intent).await;
-        self.cluster.outcomes().await?.await_current().await?;
+        outcomes.await_current().await?;
         if let Some(claim) = self.owners.ensure(caller, &intent, &self.cluster, budgets).await? {
             let encoded = claim.encode();
             let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
@@ -330,6 +340,7 @@ impl Writes {
         };
         let sources = Vec::from_iter(write.intent.sources());
         let is_declared = matches!(sources[..], [(source, _)] if import.sources.contains(source));
+        write.is_of_import |= is_declared;
         write.is_first_import = is_declared && self.admission().note_import(import.rows);
         Ok(write.is_first_import)
     }
