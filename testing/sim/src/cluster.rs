@@ -289,7 +289,12 @@ impl Cluster {
             match Frontend::connect(host).await {
                 Ok(frontend) => {
                     let has_spans = cluster.setup.lock().has_spans;
-                    let outcomes = has_spans.then(|| Arc::new(Outcomes::follow(&frontend.reader, tidewater_worker::checkpoint::portable::read_sources)));
+                    let outcomes = has_spans.then(|| {
+                        Arc::new(Outcomes::follow(
+                            &frontend.reader,
+                            tidewater_worker::checkpoint::portable::read_sources,
+                        ))
+                    });
                     let screening_bytes = cluster.setup.lock().screening_bytes;
                     let screener = screening_bytes
                         .map(|bytes| Screener::start(&frontend.reader, DefaultProgram::new(Arc::new(|_| None)), bytes));

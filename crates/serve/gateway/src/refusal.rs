@@ -29,7 +29,15 @@ pub struct Refusal {
 
 impl Refusal {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false, conflict: None, retry_after: 1 }
+        Self {
+            status,
+            detail: detail.to_string(),
+            row: None,
+            stamp: None,
+            is_cleared: false,
+            conflict: None,
+            retry_after: 1,
+        }
     }
 
     /// The request cannot be understood.

@@ -269,7 +269,10 @@ impl ClusterClock {
         // This process may have been paused with the answer waiting.
         let heard_at = self.host.runtime.uptime();
         (heard_at - asked <= READING_LIMIT).then(|| Answer {
-            reading: self.delays.lock().narrow(&node, Reading::new(unix_time, heard_at)..=Reading::new(unix_time, asked)),
+            reading: self
+                .delays
+                .lock()
+                .narrow(&node, Reading::new(unix_time, heard_at)..=Reading::new(unix_time, asked)),
             node,
             boot: Reading::new(unix_time, uptime),
             machine: (name, Run { uptime, heard_at }),

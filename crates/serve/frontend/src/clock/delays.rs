@@ -13,7 +13,8 @@ pub(super) struct Delays(BTreeMap<Node, RangeInclusive<Reading>>);
 impl Delays {
     /// Takes in what one answer allows, and returns the earliest reading that is left. So a slow answer spoils no quick one.
     pub(super) fn narrow(&mut self, node: &Node, allowed: RangeInclusive<Reading>) -> Reading {
-        let shared = self.0.get(node).map(|known| *known.start().max(allowed.start())..=*known.end().min(allowed.end()));
+        let shared =
+            self.0.get(node).map(|known| *known.start().max(allowed.start())..=*known.end().min(allowed.end()));
         let left = shared.filter(|shared| !shared.is_empty()).unwrap_or(allowed);
         let earliest = *left.start();
         self.0.insert(node.clone(), left);

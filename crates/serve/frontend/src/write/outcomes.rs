@@ -23,7 +23,9 @@ use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, STORE_LIMIT, WAIT};
 
 /// A gateway cannot say what becomes of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this gateway cannot yet tell which ids are used, since neither the update log, the workers nor the store say; try again")]
+#[error(
+    "this gateway cannot yet tell which ids are used, since neither the update log, the workers nor the store say; try again"
+)]
 pub struct OutcomeUnknown;
 
 /// Reads the sources from a checkpoint's [object](Checkpoint::sequencer_name), whose layout only workers know.

@@ -13,7 +13,7 @@ use tidewater_frontend::Drain;
 use tidewater_model::Position;
 
 use crate::limits::{
-    DRAIN_MAX, FIRST_IMPORT_ROWS_PER_WORKER_MAX, IMPORT_DRAIN_MAX, LAG_BYTES_MAX, LAG_ROWS_PER_WORKER_MAX, LAG_ROWS_MIN,
+    DRAIN_MAX, FIRST_IMPORT_ROWS_PER_WORKER_MAX, IMPORT_DRAIN_MAX, LAG_BYTES_MAX, LAG_ROWS_MIN, LAG_ROWS_PER_WORKER_MAX,
 };
 use crate::refusal::Refusal;
 
@@ -167,7 +167,9 @@ mod tests {
             (Kind::Batch, Urgency::Flags),
         ];
         let waits = |admission: &Admission, drain| {
-            writes.map(|(kind, urgency)| admission.admit(kind, urgency, drain, now).map_or_else(|it| it.retry_after, |()| 0))
+            writes.map(|(kind, urgency)| {
+                admission.admit(kind, urgency, drain, now).map_or_else(|it| it.retry_after, |()| 0)
+            })
         };
         assert_eq!(waits(&admission, Drain::In(seconds(5))), [0, 0, 0, 0]);
         assert_eq!(waits(&admission, Drain::In(seconds(12))), [8, 8, 0, 0]);

@@ -39,8 +39,8 @@ use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Intent, Sources, Tally};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-use self::admission::{Admission, Urgency};
 pub use self::admission::Kind;
+use self::admission::{Admission, Urgency};
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
 use self::memory_admission::{MemoryAdmission, Reservation};
@@ -239,7 +239,8 @@ impl Writes {
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
-        let Write { record, demand, sketch, mut intent, reserved, is_of_import, is_first_import, guarded_times } = write;
+        let Write { record, demand, sketch, mut intent, reserved, is_of_import, is_first_import, guarded_times } =
+            write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
         reserved.ensure_not_ahead(&self.cluster).await?;

@@ -38,7 +38,8 @@ impl Owners {
     pub async fn take_turn(&self, intent: &Intent) -> Option<OwnedSemaphorePermit> {
         let runs = Some(intent.sources().map(|(_, runs)| runs.max(1)).sum::<u64>()).filter(|it| *it > FREE_RUNS_MAX)?;
         let new = || Arc::new(Semaphore::new(RUNS_UNDER_WAY_MAX as usize));
-        let turns = self.runs_under_way.lock().entry(intent.token().unwrap_or_default().into()).or_insert_with(new).clone();
+        let turns =
+            self.runs_under_way.lock().entry(intent.token().unwrap_or_default().into()).or_insert_with(new).clone();
         turns.acquire_many_owned(runs.min(RUNS_UNDER_WAY_MAX) as u32).await.ok()
     }
 
@@ -68,7 +69,8 @@ impl Owners {
             return Err(foreign(caller, source));
         }
         let within_headroom = |unclaimed| {
-            Some(unclaimed + sources.len() as u64).filter(|it| (in_use + it) * HEADROOM <= intent.token_budgets(budgets).0)
+            Some(unclaimed + sources.len() as u64)
+                .filter(|it| (in_use + it) * HEADROOM <= intent.token_budgets(budgets).0)
         };
         if intent.token().is_none()
             && self.unclaimed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, within_headroom).is_ok()

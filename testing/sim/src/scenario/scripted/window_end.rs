@@ -44,7 +44,7 @@ pub(crate) async fn moved_window(load: &Load) -> Verdict {
 
     let edges = export(cluster, world.updates.end()).await;
     let until = match cluster.control().window_end().expect("a coordinator has logged it").until {
-        Until::Now => world.unix_time().as_secs() as Time,
+        Until::Now | Until::NowOnceReplayed => world.unix_time().as_secs() as Time,
         Until::Date(date) => date,
     };
     for call in taken {
