@@ -28,6 +28,7 @@ async fn in_a_replay_a_sender_is_told_how_many_of_its_calls_have_already_left_th
     let (then, today) = (now() - 30 * 86_400, now());
     let history = post_rows(&cluster, &format!("archive,1,insert,1,2,1,{then}")).await.json();
     assert_eq!(history.get("late"), None);
+    run(&cluster, &["advance", "now"]).unwrap();
     let live = post_rows(&cluster, "switch,1,insert,3,4,1,").await.json();
     await_position(&cluster, live["position"].as_u64().unwrap()).await;
 
