@@ -45,7 +45,8 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
 
     let host = node::host(&settings, None)?;
     let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
-    let gateway = Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers), read_sources).map_err(fatal)?;
+    let gateway =
+        Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers), read_sources).map_err(fatal)?;
     crate::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);

@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
 use tidewater_frontend::{
-    Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, ReadSources, Reader, Screener, ScreeningFigures, Writer,
+    Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, ReadSources, Reader, Screener,
+    ScreeningFigures, Writer,
 };
 use tidewater_host::{Host, Log};
 use tidewater_model::{ClusterId, Time};
