@@ -67,7 +67,8 @@ async fn load_part(
             let pack = move || BulkChunk::pack_with_fields(source, first_row, &block.edges, &block.fields);
             let (chunk, object) = joined(spawn_blocking(pack)).await;
             let _turn = turns.acquire().await;
-            importer.log_chunk(&client.store_chunk(&chunk, object).await?, chunk.rows).await?
+            client.store_chunk(&chunk, object.clone()).await?;
+            importer.log_or_store_again(&chunk, object).await?
         } else {
             importer.write(&Batch::of_calls(source("edges"), first_row, block.iter())).await?
         };

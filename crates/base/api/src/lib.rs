@@ -106,6 +106,10 @@ pub const BINARY: &str = "application/vnd.tidewater";
 pub const CHUNK_ROWS_MAX: usize = 1 << 20;
 /// The same if any of them has fields.
 pub const CHUNK_ROWS_WITH_FIELDS_MAX: usize = 500_000;
+/// An import that declares so many rows is held against the disks' room, and a trimmed log keeps no copy of its chunks.
+pub const LARGE_IMPORT_ROWS: u64 = 1_000_000;
+/// Why a chunk cannot be logged, if it is to be stored again.
+pub const NO_SUCH_CHUNK: &str = "there is no such chunk, or not any more; store it first";
 
 /// The default of a field that is left out unless it is false.
 fn yes() -> bool {

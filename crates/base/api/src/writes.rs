@@ -191,4 +191,8 @@ pub struct ImportedFiles {
     /// Their calls are other calls than any stream's, so they take no span.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub not_streamed: bool,
+    /// Where the spans of some of them end, since their later rows have wrong dates.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub span_ends: BTreeMap<Source, u32>,
 }

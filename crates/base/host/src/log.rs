@@ -90,6 +90,8 @@ pub struct LogSeat {
     pub leads: bool,
     /// How many durable records it lacks.
     pub behind: u64,
+    /// How much more its disk can take before it is short of room.
+    pub spare_bytes: u64,
     /// Why its disk takes no records.
     pub problem: Option<String>,
 }

@@ -48,6 +48,11 @@ pub trait Store: Send + Sync {
         Ok(None)
     }
 
+    /// How many more bytes it would take, if it can tell.
+    async fn spare_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// The full names of all objects under `folder`, at any depth, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

@@ -32,14 +32,23 @@ impl Reserve {
         Self { folder: folder.into(), margin }
     }
 
+    /// What is free beyond the margin, if the disk can tell.
+    pub async fn spare_bytes(&self) -> Option<u64> {
+        self.free_and_margin().await.map(|(free, margin)| free.saturating_sub(margin))
+    }
+
+    async fn free_and_margin(&self) -> Option<(u64, u64)> {
+        let folder = self.folder.clone();
+        let (size, free) = spawn_blocking(move || size_and_free(&folder)).await.ok()?;
+        // Some file systems do not know their size, and give none.
+        (size > 0).then_some((free, self.margin.bytes_max.min(size / 100 * self.margin.percent)))
+    }
+
     /// Refuses an object that would eat into the margin.
     pub async fn ensure_room(&self, object_bytes: u64) -> object_store::Result<()> {
-        let folder = self.folder.clone();
         // If the disk cannot be asked, the write itself will tell.
-        let (size, free) = spawn_blocking(move || size_and_free(&folder)).await.unwrap_or_default();
-        let margin = self.margin.bytes_max.min(size / 100 * self.margin.percent);
-        // Some file systems do not know their size, and give none.
-        if size == 0 || free >= margin + object_bytes {
+        let Some((free, margin)) = self.free_and_margin().await else { return Ok(()) };
+        if free >= margin + object_bytes {
             return Ok(());
         }
         let (folder, mebibytes) = (self.folder.display(), margin >> 20);

@@ -66,7 +66,7 @@ use crate::state::GatewayState;
 ///     audit_file: "audit.log".into(),
 ///     insecure: false,
 ///     numbering: "GB".parse()?,
-///     imports_in_store_only: false,
+///     imports_in_store_only: None,
 ///     imports_have_communities: false,
 /// };
 /// # let read_sources: tidewater_frontend::ReadSources = |_, _| unimplemented!();

@@ -234,8 +234,11 @@ pub const SMALL_BODY: BodyLimits =
 
 /// A batch up to this size is parsed in less time than it takes to hand it to another thread.
 pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
-/// Chunks being unpacked at once.
-pub const CHUNK_CHECKS_MAX: usize = 4;
+/// Chunks being unpacked at once: one for each core, within these bounds. Each takes up to 80 MB.
+pub const CHUNK_CHECKS_MIN: usize = 4;
+pub const CHUNK_CHECKS_MAX: usize = 8;
+/// About what a row of a chunk takes on a disk.
+pub const STORED_ROW_BYTES: u64 = 10;
 
 /// A stream's writes are refused once the supersteps need this long for those that wait, or have stood still as long.
 pub const DRAIN_MAX: Duration = Duration::from_secs(30);
@@ -254,7 +257,7 @@ pub const UNSEEN_WRITES_ASSUMED: u64 = 128;
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;
 /// An import that declares more rows than the graph has edges is a first import, and is best taken as a whole. So its
 /// batches count as chunks do, and it may run ahead by as many rows as the largest worker would hold.
-pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 250_000_000;
+pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 2_000_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);

@@ -226,6 +226,7 @@ impl Group {
             zone: self.config.zone.clone(),
             origin: 0,
             standing: Standing::InDoubt,
+            spare_bytes: 0,
             room: Room::Ample,
             term: 0,
             leader: None,

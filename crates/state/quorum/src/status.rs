@@ -22,6 +22,8 @@ pub struct Status {
     pub standing: Standing,
     /// How full that is.
     pub room: Room,
+    /// What it has free beyond its margin.
+    pub spare_bytes: u64,
     /// Raft's term.
     pub term: u64,
     /// The seat that it takes to be leading.

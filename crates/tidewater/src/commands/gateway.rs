@@ -34,11 +34,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let stop = stop_requested()?;
     let settings = common.resolve(Settings { gateway, ..Settings::default() })?;
     let address = settings.gateway.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7400)));
-    let config = config(
-        settings.gateway.clone(),
-        settings.security.insecure == Some(true),
-        settings.are_imports_in_store_only(),
-    )?;
+    let config = config(settings.gateway.clone(), settings.security.insecure == Some(true))?;
     let is_protected = config.tls.is_some() && config.tokens_file.is_some();
     node::refuse_exposure(&settings.security, address, (!is_protected).then_some("--certificate and --tokens"))?;
     node::refuse_bypass(&settings)?;
@@ -84,7 +80,7 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-fn config(settings: settings::Gateway, insecure: bool, imports_in_store_only: bool) -> Result<GatewayConfig> {
+fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> {
     let tls = match (settings.certificate, settings.key) {
         (Some(certificate), Some(key)) => Some(TlsFiles { certificate, key }),
         (None, None) => None,
@@ -101,7 +97,7 @@ fn config(settings: settings::Gateway, insecure: bool, imports_in_store_only: bo
         screening_bytes: settings.screening_memory.map(|size| size.as_u64()),
         audit_file,
         insecure,
-        imports_in_store_only,
+        imports_in_store_only: settings.imports_in_store_only,
         imports_have_communities: settings.imports_have_communities == Some(true),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })

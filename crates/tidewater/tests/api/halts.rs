@@ -152,7 +152,7 @@ async fn an_import_that_is_kept_in_the_store_only_leaves_no_copy_in_the_log_and_
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }
 
-async fn pieces_in_log(cluster: &Cluster) -> usize {
+pub async fn pieces_in_log(cluster: &Cluster) -> usize {
     let updates = log(cluster, "updates");
     let mut reader = updates.read_after(0);
     let mut pieces = 0;

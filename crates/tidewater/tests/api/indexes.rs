@@ -47,7 +47,12 @@ fn false_file(source: &Source, root: Option<NodeRef>) -> ImportedFiles {
         index: Some(FileIndex { earliest: 0, latest: u32::MAX, line: 0 }),
         claim: root.map(claim),
     };
-    ImportedFiles { not_streamed: false, based_on: u64::MAX, files: [(source.clone(), file)].into() }
+    ImportedFiles {
+        not_streamed: false,
+        span_ends: [].into(),
+        based_on: u64::MAX,
+        files: [(source.clone(), file)].into(),
+    }
 }
 
 #[tokio::test]
@@ -80,7 +85,12 @@ async fn a_file_whose_samples_the_leader_has_forgotten_is_still_known_by_its_row
         let files =
             (0..KnownFile::PER_RECORD_MAX).map(|it| (Source::new(format!("{record}.{it}")).unwrap(), file.clone()));
         client
-            .note_files(&ImportedFiles { not_streamed: false, based_on: u64::MAX, files: files.collect() })
+            .note_files(&ImportedFiles {
+                not_streamed: false,
+                span_ends: [].into(),
+                based_on: u64::MAX,
+                files: files.collect(),
+            })
             .await
             .unwrap();
     }

@@ -175,3 +175,20 @@ async fn a_writers_calls_do_not_pass_for_a_files_by_the_name_of_their_source() {
         assert_kept_out(&cluster, &["calls"]);
     }
 }
+
+#[tokio::test]
+async fn without_a_window_a_row_that_is_dated_years_ahead_shuts_out_no_live_call() {
+    const AHEAD: u32 = 2_000_000_000;
+    let cluster = start(&OPTIONS).await;
+    assert_eq!(post_calls(&cluster, "", 0, &[3_000]).await.status, 200);
+    write_file(&cluster, "typo", &[(1, 1_000), (3, AHEAD), (4, 2_000)]);
+    let (code, said) = import(&cluster, &["typo"]);
+    assert!(code == 0 && said.contains("dated in the future"), "{said}");
+    assert_eq!(post_calls(&cluster, "", 1, &[2_001, 4_000]).await.status, 200);
+    post_calls(&cluster, "", 3, &[2_000]).await.assert_refused(409, "typo");
+    // Made-up calls may all be in the future.
+    write_file(&cluster, "made-up", &[(5, AHEAD + 10), (6, AHEAD + 20)]);
+    assert_imported(&cluster, &["made-up"]);
+    post_calls(&cluster, "", 3, &[AHEAD + 15]).await.assert_refused(409, "made-up");
+    assert_eq!(total_weight(&cluster).await, 8);
+}

@@ -135,10 +135,15 @@ impl Client {
         Ok(answer.position)
     }
 
-    /// Returns once all imports so far are durable: at once, or with `imports_in_store_only` when checkpoints hold them.
+    /// Returns once all imports so far are durable: at once, or when checkpoints hold them if the log may have no copy.
     pub async fn await_saved_imports(&self) -> Result<(), Error> {
+        self.await_saved_import_of(u64::MAX).await
+    }
+
+    /// The same for one that has declared at most so many rows. The log has a copy of a small one.
+    pub async fn await_saved_import_of(&self, rows: u64) -> Result<(), Error> {
         let ask = async || -> Result<ImportsSaved, Error> {
-            let path = "/v1/imports/saved";
+            let path = &format!("/v1/imports/saved?rows={rows}");
             self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
         };
         let ImportsSaved { logged, mut saved } = ask().await?;

@@ -3,14 +3,17 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tidewater_api::{PartOfImport, StoredChunk};
-use tidewater_model::{Batch, Import, Position};
+use bytes::Bytes;
+use tidewater_api::{NO_SUCH_CHUNK, PartOfImport, StoredChunk};
+use tidewater_model::{Batch, BulkChunk, Import, Position};
 use tokio::sync::Mutex;
 
 use crate::{Client, Error};
 
 /// A cluster that refuses rows for this long needs a superstep, and is holding that back for the import.
 const HELD_BACK_AFTER: Duration = Duration::from_secs(3);
+/// A chunk is collected only after many minutes of refusals, so one that is lost more often has met a store that keeps nothing.
+const STORINGS_MAX: usize = 8;
 
 /// An import under way. It is declared before its first write, and should be [ended](Self::end) even after a failure,
 /// since the cluster otherwise waits for a timeout.
@@ -55,6 +58,25 @@ impl Importer {
     /// Gives a stored chunk of so many rows its place in the log.
     pub async fn log_chunk(&self, chunk: &StoredChunk, rows: u64) -> Result<Position, Error> {
         self.send(rows, |client, import| async move { client.log_chunk_as(chunk, import).await }).await
+    }
+
+    /// The same for what [`BulkChunk::pack`] made. It is stored again if the store has let go of it since, as happens to a
+    /// chunk that waits long for its turn.
+    pub async fn log_or_store_again(&self, chunk: &BulkChunk, object: Bytes) -> Result<Position, Error> {
+        let stored = StoredChunk { source: chunk.source.clone(), seq: chunk.seq, digest: chunk.digest };
+        for _ in 0..STORINGS_MAX {
+            match self.log_chunk(&stored, chunk.rows).await {
+                Err(Error::Refused(problem)) if problem.detail == NO_SUCH_CHUNK => {}
+                outcome => return outcome,
+            }
+            self.client.store_chunk(chunk, object.clone()).await?;
+        }
+        self.log_chunk(&stored, chunk.rows).await
+    }
+
+    /// Declares it now, and not with its first write. That fails if the cluster's disks have no room for it.
+    pub async fn declare(&self) -> Result<(), Error> {
+        self.begin().await.map(drop)
     }
 
     /// Lets the cluster compute. Another write would declare the rest of the rows as a new import.

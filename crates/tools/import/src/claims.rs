@@ -125,7 +125,9 @@ pub async fn note(
     targets: &[Target],
     not_streamed: bool,
 ) -> Result<Outcome> {
-    let mut record = ImportedFiles { based_on: 0, files, not_streamed };
+    let noted = targets.iter().filter(|target| files.contains_key(&target.source));
+    let span_ends = noted.filter_map(|target| Some((target.source.clone(), target.file.span_end()?))).collect();
+    let mut record = ImportedFiles { based_on: 0, files, not_streamed, span_ends };
     loop {
         record.based_on = known.position;
         let now = KnownFiles::read(client, client.note_files(&record).await?).await?;

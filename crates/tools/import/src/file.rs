@@ -30,6 +30,8 @@ pub struct Rules {
     pub reading: Reading,
     /// The dates that a windowed cluster takes.
     pub bounds: Option<Bounds>,
+    /// Without a window, a row that is dated after this is taken although its date cannot be right.
+    pub plausible_until: Time,
     /// Rows of this time or later are no part of the file.
     pub before: Option<Time>,
     /// The hashes of the calls that an earlier import rejected for their dates.
@@ -49,6 +51,7 @@ impl Rules {
             fields,
             reading: Reading::default(),
             bounds: None,
+            plausible_until: Time::MAX,
             before: None,
             once_early: BTreeSet::new(),
             reused_ids: Arc::default(),
@@ -86,6 +89,9 @@ pub struct Summary {
     pub unfinished_line: Option<Place>,
     /// The earliest and the latest.
     pub times: Option<(Time, Time)>,
+    /// How many are dated after [`Rules::plausible_until`], and the latest time of the others.
+    pub future_rows: u64,
+    pub latest_plausible: Time,
     /// How it writes bare numbers, if any of them is ambiguous.
     pub convention: Option<Convention>,
     /// How many are older than the window, and the latest of their times.
@@ -218,7 +224,7 @@ impl CheckedFile {
                     hash.add(&row);
                     sampler.add(&row);
                     search.look(&hash, &row);
-                    summary.add(&row);
+                    summary.add(&row, rules.plausible_until);
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push((hash.version(), hash.contents()));
                     }
@@ -348,6 +354,13 @@ impl CheckedFile {
         self.rules.reading.following(self.summary.convention)
     }
 
+    /// Where its span ends, if that is before a few rows whose dates cannot be right. It would otherwise shut out every
+    /// live call until then.
+    pub fn span_end(&self) -> Option<Time> {
+        let Summary { rows, future_rows, latest_plausible, .. } = self.summary;
+        (future_rows > 0 && 2 * future_rows <= rows).then_some(latest_plausible)
+    }
+
     /// What its record says of its index, unless it has no rows.
     pub fn index(&self) -> Option<FileIndex> {
         let (earliest, latest) = self.summary.times?;
@@ -434,7 +447,7 @@ impl Summary {
     }
 
     #[inline]
-    fn add(&mut self, row: &GoodRow) {
+    fn add(&mut self, row: &GoodRow, plausible_until: Time) {
         let Edge { src, dst, time, .. } = row.call;
         self.rows += 1;
         self.self_calls += u64::from(src == dst);
@@ -442,6 +455,10 @@ impl Summary {
         self.rows_with_fields += u64::from(row.fields.is_some());
         let (earliest, latest) = self.times.unwrap_or((time, time));
         self.times = Some((earliest.min(time), latest.max(time)));
+        match time > plausible_until {
+            true => self.future_rows += 1,
+            false => self.latest_plausible = self.latest_plausible.max(time),
+        }
         if row.is_old {
             self.old = Some(self.old.map_or((1, time), |(rows, latest)| (rows + 1, latest.max(time))));
         }

@@ -15,7 +15,7 @@ use super::file::CheckedFile;
 use super::reading::Reading;
 
 /// No two zones are more seconds apart.
-const ZONES_APART_MAX: Time = 26 * 3600;
+pub const ZONES_APART_MAX: Time = 26 * 3600;
 
 #[derive(Clone, Default)]
 pub struct KnownFiles {

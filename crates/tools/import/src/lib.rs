@@ -39,14 +39,14 @@ mod tests;
 mod turns;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use tidewater_client::{Status, Wanted};
+use tidewater_client::{Client, Status, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::inputs::{files_in, skipped_lines_note, time_warning};
-use tidewater_model::{Bounds, Import, OutOfBounds, Time, date};
+use tidewater_model::{Bounds, Import, OutOfBounds, Position, Superstep, Time, date};
 use tokio::task::block_in_place;
 
 use self::claims::Counts;
@@ -59,6 +59,8 @@ use self::session::{EqualRows, Options, Report, Session};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
+/// The full run of the largest import takes far less.
+const RESULTS_PATIENCE: Duration = Duration::from_secs(6 * 3600);
 /// A first import of this many rows goes in bulk. Batches go one at a time, since only an acknowledgement orders them.
 const BULK_ROWS_MIN: u64 = 250_000;
 
@@ -79,9 +81,12 @@ pub struct Arguments {
     finished: bool,
     /// Put the rows in the cluster's object store, from which the workers read them side by side
     ///
-    /// A large first import does so anyway. The log keeps a compressed copy. Rows have the same ids with and without this option.
+    /// A large first import does so anyway. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
+    /// End only once results show every row, and not as soon as the rows are durable
+    #[arg(long)]
+    wait: bool,
     /// Rows that another file has too are the same calls. Leave them out, and import the rest
     #[arg(long, conflicts_with = "anyway")]
     same_calls: bool,
@@ -158,6 +163,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "this cluster has no --window, so it cannot keep the fields of calls. Nothing was imported"
     );
     rules.bounds = client.bounds().await?;
+    if status.window_s.is_none() {
+        let now = Time::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+        rules.plausible_until = now.saturating_add(known::ZONES_APART_MAX);
+    }
     let client = client.with_patience(PATIENCE);
 
     let equal_rows = EqualRows::of(same_calls, anyway);
@@ -192,7 +201,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
     let Report { counts, position, rechecked, contents_left_out } =
         Session::new(client.clone(), options, known, wanted).run().await?;
-    client.await_saved_imports().await.context("no checkpoint holds the rows yet; run this again")?;
+    client.await_saved_import_of(rows).await.context("no checkpoint holds the rows yet; run this again")?;
     for file in &mut files {
         rechecked.get(file.path()).into_iter().for_each(|again| file.clone_from(again));
     }
@@ -201,10 +210,21 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     println!("Imported {} rows in {seconds:.1} s, durable up to position {position}.", HumanCount(counts.sent));
     explain_rows_without_effect(&files, counts, &status, &rules);
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
+    if arguments.wait {
+        let superstep =
+            await_results(&client, position).await.context("the rows are durable, and no result shows them yet")?;
+        println!("Results show them from superstep {superstep} on, after {:.1} s.", began.elapsed().as_secs_f64());
+    }
     let left_out = files.iter().flat_map(|file| file.left_out(rejects.as_deref()));
     let left_out =
         Vec::from_iter(left_out.chain(describe_early(&files, rules.bounds)).chain(lost).chain(contents_left_out));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
+}
+
+/// A superstep that shows the log up to `position`, and any rows of these files that an earlier run has sent.
+async fn await_results(client: &Client, position: Position) -> Result<Superstep> {
+    let position = position.max(KnownFiles::read(client, position).await?.position);
+    Ok(client.with_patience(RESULTS_PATIENCE).status(Wanted::including(position)).await?.superstep)
 }
 
 fn describe_early(files: &[CheckedFile], bounds: Option<Bounds>) -> Option<String> {
@@ -250,6 +270,13 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
     let times = || summaries().filter_map(|summary| summary.times);
     if let Some(warning) = times().find_map(|(earliest, _)| time_warning(earliest)) {
         eprintln!("{warning}");
+    }
+    for file in files.iter().filter(|file| file.span_end().is_some()) {
+        let (rows, latest) = (HumanCount(file.summary().future_rows), date(file.summary().times.unwrap_or_default().1));
+        let path = file.path().display();
+        eprintln!(
+            "Warning: {rows} rows of {path} are dated in the future, up to {latest}. They count, but its span ends before them."
+        );
     }
     let latest = times().map(|(_, latest)| latest).fold(status.stream_time, u32::max);
     if let Some(window) = status.window_s.filter(|_| old == 0)

@@ -132,7 +132,7 @@ pub fn ensure_unstreamed(
     let met = targets.iter().filter(is_new).filter_map(|target| {
         let index = target.entry.file.index.filter(|index| index.latest >= first_kept)?;
         let span = streamed.get(streamed.partition_point(|span| span[1] < index.earliest.max(first_kept)))?;
-        (span[0] <= index.latest).then_some((*span, target))
+        (span[0] <= target.file.span_end().unwrap_or(index.latest)).then_some((*span, target))
     });
     let Some((span, target)) = met.min_by_key(|(span, _)| *span) else { return Ok(()) };
     let [first, last] = span.map(date);

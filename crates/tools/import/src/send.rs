@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, stream};
-use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Error, Importer};
+use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Error, Importer, LARGE_IMPORT_ROWS};
 use tidewater_model::{
     BATCH_UPDATES_MAX, Batch, BulkChunk, Edge, Fields, Import, IndexRun, Inserts, Position, Source, Time,
 };
@@ -80,6 +80,10 @@ pub async fn send(
     let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
     let importer = Importer::new(client, Import { sources, rows, latest }).taking_old_calls();
+    if rows >= LARGE_IMPORT_ROWS {
+        // One that cannot fit is refused before any of its rows is claimed.
+        importer.declare().await?;
+    }
     let progress = progress_bar(rows, "Importing {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
     let (sender, mut receiver) = mpsc::channel(1);
     let (durable, rows_durable) = watch::channel(0);
@@ -186,7 +190,7 @@ async fn send_chunks(
                 (BulkChunk::pack_with_fields(block.source.clone(), block.first_seq, edges, fields), block)
             };
             let ((chunk, object), block) = spawn_blocking(pack).await?;
-            anyhow::Ok((client.store_chunk(&chunk, object).await, block))
+            anyhow::Ok((client.store_chunk(&chunk, object.clone()).await.map(|_| (chunk, object)), block))
         })
     });
     let mut uploads = pin!(uploads.buffered(UPLOADS_AT_ONCE));
@@ -194,11 +198,13 @@ async fn send_chunks(
     while let Some(upload) = uploads.next().await {
         let (stored, block) = upload??;
         let rows = block.calls.edges.len() as u64;
-        position = match async { importer.log_chunk(&stored?, rows).await }.await {
-            // Small workers may never have room for a whole chunk at once, and one that waited long may be gone.
-            Err(Error::Refused(problem)) if problem.status == 413 || problem.detail.contains("no such chunk") => {
-                send_as_batches(importer, &block).await?
-            }
+        let logging = async {
+            let (chunk, object) = stored?;
+            importer.log_or_store_again(&chunk, object).await
+        };
+        position = match logging.await {
+            // Small workers may never have room for a whole chunk at once.
+            Err(Error::Refused(problem)) if problem.status == 413 => send_as_batches(importer, &block).await?,
             logged => logged?,
         };
         note_durable(rows);

@@ -315,8 +315,8 @@ pub struct Gateway {
     /// are screened by the workers [default: 1GiB]
     #[arg(long, env = "TIDEWATER_SCREENING_MEMORY", value_name = "SIZE")]
     pub screening_memory: Option<Written<ByteSize>>,
-    /// Keep no copy of bulk imports in the log, for one that is too large for its disks. Their rows are then only as safe
-    /// as the store, as after trimming [default: false]
+    /// Whether a log that is trimmed keeps no copy of bulk imports. Their rows are then only as safe as the store, as after
+    /// trimming [default: for imports of a million rows or more]
     #[arg(long, env = "TIDEWATER_IMPORTS_IN_STORE_ONLY", value_name = "BOOL")]
     pub imports_in_store_only: Option<bool>,
     /// Take a first import whole even if it fits only because it divides as a call graph does. One that does not then stops

@@ -36,19 +36,6 @@ impl Settings {
         self.engine.trim_after.as_ref().map_or(default, |given| given.0)
     }
 
-    /// Whether bulk imports get no copy in the log. That leaves acknowledged rows in the store alone, so it holds only
-    /// where trimming may do the same.
-    pub fn are_imports_in_store_only(&self) -> bool {
-        let (is_asked, is_trusted) = (self.gateway.imports_in_store_only == Some(true), self.trim_after().is_some());
-        if is_asked && !is_trusted {
-            tracing::warn!(
-                "imports_in_store_only has no effect while the log is not trimmed. If the store may have the only copy \
-                 of acknowledged updates, set `trim_after`"
-            );
-        }
-        is_asked && is_trusted
-    }
-
     /// Tells the operator whether the log is trimmed, and why.
     pub fn announce_trimming(&self) {
         match (self.trim_after().map(humantime::format_duration), self.doubt_about_store()) {
@@ -109,17 +96,6 @@ mod tests {
         assert!(trims("127.0.0.1", 3, "/store"));
         assert!(!trims("127.0.0.1", 5, "/store") && !trims("ash", 3, "/store") && !trims("ash", 5, "/store"));
         assert!(trims("ash", 5, "s3://bucket?endpoints=https://s3.eu-west-2.amazonaws.com"));
-    }
-
-    #[test]
-    fn imports_lack_a_copy_in_the_log_only_where_the_store_is_trusted_with_the_only_one() {
-        let lack_it = |log: &str, engine: &str| {
-            let gateway = "[gateway]\nimports_in_store_only = true";
-            let text = format!("[cluster]\nlog = '{log}'\nstore = '/store'\n{gateway}\n[engine]\n{engine}");
-            Settings::parse(&text).unwrap().are_imports_in_store_only()
-        };
-        assert!(lack_it("/log", "") && lack_it("replicated", "trim_after = '2d'"));
-        assert!(!lack_it("replicated", "") && !lack_it("/log", "trim_after = 'never'"));
     }
 
     #[test]

@@ -130,6 +130,14 @@ impl Store for Objects {
         Ok(Some(checksum(last_modified.timestamp_micros() as u64, origin.as_bytes())))
     }
 
+    async fn spare_bytes(&self) -> Option<u64> {
+        let asking = self.run("", |shared, _| async move {
+            let Some(disk) = &shared.disk else { return Ok(None) };
+            in_time(async { Ok(disk.reserve.spare_bytes().await) }).await
+        });
+        asking.await.ok()?
+    }
+
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
         match self.size(key).await {
             Err(StoreError::Missing(_)) => Ok(false),

@@ -198,6 +198,11 @@ impl Cluster {
         Some(seats::describe(&self.monitor.get()?.seats()?))
     }
 
+    /// The seats of the update log, as of a second ago.
+    pub fn update_seats(&self) -> Vec<tidewater_host::LogSeat> {
+        self.monitor.get().and_then(Monitor::seats).map_or_else(Vec::new, |seats| seats.updates)
+    }
+
     /// What the loss of each zone would cost.
     pub fn zone_losses(&self) -> Vec<tidewater_frontend::ZoneLoss> {
         self.monitor.get().map(Monitor::zone_losses).unwrap_or_default()

@@ -28,10 +28,12 @@ const CHECKS_AT_ONCE: usize = 8;
 ///
 /// This claims its sources. Pass the answer's position as `import` with each of its writes. A cluster that is nearly
 /// empty then places the rows as a whole, and shows no new result until the import ends or sends nothing new for 20 s.
+/// One that would fill the disks of the log, or of a store in a folder, gets 413.
 #[utoipa::path(post, path = "/v1/imports/begin", tag = "Writes", request_body = ImportBeginning,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn begin(
+    State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
@@ -42,6 +44,7 @@ pub async fn begin(
         let detail = format!("an import has from 1 to {} `sources`", Import::SOURCES_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
+    writes.chunks.ensure_room(cluster.writer(START_WAIT).await?, rows, &cluster.update_seats()).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), sources.iter().cloned());
     change_source(&writes, &caller, intent, SourceChange::BeginImport(Import { sources, rows, latest })).await
 }
@@ -63,22 +66,32 @@ pub async fn end(
     Ok(Json(Acknowledgement { position: writes.end_import(&caller, import).await? }))
 }
 
+/// Which import is asked about.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ImportSize {
+    /// The most rows that it has declared. Without this it is taken to be large.
+    rows: Option<u64>,
+}
+
 /// See how far imports are saved
 ///
-/// With `imports_in_store_only`, a logged chunk has one copy, which no worker may have read yet. An import is then durable
+/// Where the log is trimmed, a chunk of an import that declares a million rows or more has one copy, which no worker may have
+/// read yet. The gateway's `imports_in_store_only` makes that so for all chunks, or for none. An import is then durable
 /// only once `saved` has reached the `logged` that it was told after its end. `tidewater import` waits for that.
-#[utoipa::path(get, path = "/v1/imports/saved", tag = "Writes",
+#[utoipa::path(get, path = "/v1/imports/saved", tag = "Writes", params(ImportSize),
     responses((status = OK, description = "As this gateway knows it", body = ImportsSaved)),
 )]
 pub async fn saved(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
+    Query(ImportSize { rows }): Query<ImportSize>,
 ) -> Result<Json<ImportsSaved>, Refusal> {
-    if !writes.imports_in_store_only {
+    let writer = cluster.writer(START_WAIT).await?;
+    if !writes.chunks.are_in_store_only(writer, rows.unwrap_or(u64::MAX)) {
         return Ok(Json(ImportsSaved::default()));
     }
     cluster.ensure_running()?;
-    let writer = cluster.writer(START_WAIT).await?;
     let logged = writer.witnessed_ends().await?.updates.until;
     Ok(Json(ImportsSaved { logged, saved: writer.control().read(ControlState::carried_cutoff) }))
 }
@@ -134,7 +147,8 @@ pub async fn files(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let ImportedFiles { based_on, mut files, not_streamed } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let ImportedFiles { based_on, mut files, not_streamed, span_ends } =
+        body.receive(BATCH_BODY).await?.json(&headers)?;
     files.values_mut().filter(|file| file.index.is_none()).for_each(KnownFile::forget_index);
     if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
         let detail = format!("give from 1 to {} `files`, as `tidewater import` does", KnownFile::PER_RECORD_MAX);
@@ -156,8 +170,10 @@ pub async fn files(
     let supplying = files.iter().filter(|(source, file)| !not_streamed && has_new_rows(*source, file));
     let first_kept = first_second_kept(&cluster);
     let spans = Vec::from_iter(supplying.filter_map(|(source, file)| {
-        let index = file.index.filter(|index| index.latest >= first_kept.max(index.earliest))?;
-        Some((source.clone(), [index.earliest.max(first_kept), index.latest]))
+        let index = file.index?;
+        let last = span_ends.get(source).map_or(index.latest, |&end| end.min(index.latest));
+        let first = index.earliest.max(first_kept);
+        (first <= last).then(|| (source.clone(), [first, last]))
     }));
     let change = SourceChange::FilesWithSpans { based_on, files: files.into_iter().collect(), spans };
     let (end, outcomes) = (cluster.confirmed_end().await?, cluster.outcomes().await?);

@@ -6,6 +6,7 @@ mod admin;
 mod advance;
 mod alerts;
 mod backups;
+mod chunks;
 mod console;
 mod dispatcher;
 mod evidence;
@@ -112,8 +113,8 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .merge(OpenApiRouter::new().routes(routes!(past::open_case)).route_layer(from_fn(background::route)))
         .route_layer(needs(Role::Analyst));
     let writers = OpenApiRouter::new()
-        .routes(routes!(writes::store_chunk))
-        .routes(routes!(writes::log_chunk))
+        .routes(routes!(chunks::store_chunk))
+        .routes(routes!(chunks::log_chunk))
         .routes(routes!(imports::begin))
         .routes(routes!(imports::end))
         .routes(routes!(imports::saved))

@@ -24,10 +24,8 @@ pub struct GatewayConfig {
     pub insecure: bool,
     /// How the numbers that people search for are read.
     pub numbering: Numbering,
-    /// Keep bulk imports in the store alone. That spares every broker and witness a copy of the whole import, about 10 bytes
-    /// a call. It is off because the rows are then only as safe as the store, as after trimming. Turn it on for an import
-    /// that those disks cannot hold. See `journal/drill.md`.
-    pub imports_in_store_only: bool,
+    /// Whether bulk imports stay in the store alone, where the log is trimmed. If this is not given, large ones do.
+    pub imports_in_store_only: Option<bool>,
     /// Charge a first import as a graph that divides well. Up to three times as much is then placed as a whole, which saves
     /// a very large one hours. It is off because any other graph would be acknowledged and not fit. Turn it on for real
     /// calls that fill over a third of the workers. See `journal/full-size-import.md`.

@@ -6,6 +6,7 @@
 
 mod admission;
 mod bookings;
+mod chunks;
 mod dating;
 mod declared;
 pub mod indexes;
@@ -20,27 +21,25 @@ mod unsent_nodes;
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_cluster::chunk_copy;
-use tidewater_frontend::Writer;
 use tidewater_model::{
-    Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Position, Record, Sender, SourceChange, Time, TimeBasis,
+    Attributed, BATCH_UPDATES_MAX, ChunkPiece, Position, Record, Sender, SourceChange, Time, TimeBasis,
 };
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Intent, Sources, Tally};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::admission::Kind;
 use self::admission::{Admission, Urgency};
+use self::chunks::Chunks;
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
 use self::memory_admission::{MemoryAdmission, Reservation};
@@ -55,7 +54,7 @@ pub use self::unsent_nodes::UnsentNodes;
 use crate::GatewayConfig;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
-use crate::limits::{Allowance, CHUNK_CHECKS_MAX, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::limits::{Allowance, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
@@ -189,7 +188,7 @@ pub struct Writes {
     metrics: Arc<Metrics>,
     /// Half the cores, so that parsing leaves room for reads.
     parsers: Semaphore,
-    chunk_checks: Semaphore,
+    pub chunks: Chunks,
     admission: Mutex<Admission>,
     owners: Owners,
     declarations: Declarations,
@@ -198,9 +197,6 @@ pub struct Writes {
     latest_call: LatestCall,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
-    /// Whether the store has refused the last chunk's marker.
-    is_marker_refused: AtomicBool,
-    pub imports_in_store_only: bool,
     import_shape: GraphShape,
 }
 
@@ -211,7 +207,7 @@ impl Writes {
             timeline,
             metrics,
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
-            chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
+            chunks: Chunks::new(config.imports_in_store_only),
             admission: Mutex::default(),
             latest_call: LatestCall::default(),
             owners: Owners::default(),
@@ -219,8 +215,6 @@ impl Writes {
             room: MemoryAdmission::default(),
             unsent_credits: UnsentCredits::default(),
             taken_unheard: AtomicU64::new(0),
-            is_marker_refused: AtomicBool::new(false),
-            imports_in_store_only: config.imports_in_store_only,
             import_shape: if config.imports_have_communities { GraphShape::Communities } else { GraphShape::Unknown },
         }
     }
@@ -229,11 +223,6 @@ impl Writes {
     pub async fn parse<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
         let _permit = self.parsers.acquire().await;
         offload(work).await
-    }
-
-    /// Waits until few enough chunks are being unpacked.
-    pub async fn begin_chunk_check(&self) -> SemaphorePermit<'_> {
-        self.chunk_checks.acquire().await.expect("it is never closed")
     }
 
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
@@ -303,35 +292,6 @@ impl Writes {
         Ok(outcomes.look(self.cluster.confirmed_end().await?, judge).await?.1?)
     }
 
-    /// Has the store keep an admitted chunk, and logs all of any copy but the last piece, which is returned.
-    ///
-    /// The two go side by side until the store refuses. Then the store goes first, or an importer that keeps trying
-    /// while that is full would add a chunk to the log each time.
-    pub async fn keep_chunk(
-        &self,
-        writer: &Writer,
-        chunk: &BulkChunk,
-        object: &Bytes,
-    ) -> Result<Option<ChunkPiece>, Refusal> {
-        if self.imports_in_store_only {
-            writer.keep_chunk(chunk).await?;
-            return Ok(None);
-        }
-        let keeping = async {
-            let kept = writer.keep_chunk(chunk).await;
-            self.is_marker_refused.store(kept.is_err(), Ordering::Relaxed);
-            kept
-        };
-        let copying = chunk_copy::log_first_pieces(writer.log(), object);
-        if self.is_marker_refused.load(Ordering::Relaxed) {
-            keeping.await?;
-            return Ok(Some(copying.await?));
-        }
-        let (kept, last_piece) = join(keeping, copying).await;
-        kept?;
-        Ok(Some(last_piece?))
-    }
-
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets
     /// the import run far enough ahead to be taken as a whole, and the write is charged as part of it.
     pub async fn note_import(&self, import: Option<Position>, write: &mut Write) -> Result<bool, Refusal> {
@@ -344,6 +304,12 @@ impl Writes {
         write.is_of_import |= is_declared;
         write.is_first_import = is_declared && self.admission().note_import(import.rows);
         Ok(write.is_first_import)
+    }
+
+    /// How many rows the import that began at this position has declared, or 0 if that is not known.
+    pub async fn declared_rows(&self, import: Option<Position>) -> Result<u64, Refusal> {
+        let Some(position) = import else { return Ok(0) };
+        Ok(self.declarations.get(position, self.cluster.update_log().await?).await?.map_or(0, |import| import.rows))
     }
 
     /// Admits an order: a small record that must be logged however far the supersteps lag, since they may be waiting

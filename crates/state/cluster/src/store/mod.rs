@@ -290,6 +290,10 @@ impl Store for SharedStore {
         self.confirm_miss(key, self.host.store.get_again(key, attempt).await).await
     }
 
+    async fn spare_bytes(&self) -> Option<u64> {
+        self.host.store.spare_bytes().await
+    }
+
     /// This is how other nodes look into this store, so it is not checked.
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
         self.host.store.contains(key).await

@@ -266,6 +266,7 @@ impl Log for Client {
                     .map_or(status.standing.is_sure(), |it| it.is_in_sync),
                 leads: leader.is_some_and(|leader| leader.seat == seat),
                 behind: committed.saturating_sub(status.last),
+                spare_bytes: status.spare_bytes,
                 problem: status.problem.clone(),
             },
         };

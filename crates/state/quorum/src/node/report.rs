@@ -18,6 +18,7 @@ impl Node {
             origin: summary.origin,
             standing: self.standing(),
             room: self.room(),
+            spare_bytes: self.free_bytes.saturating_sub(self.config.margin_bytes),
             term: self.raft.term,
             leader: (self.raft.leader_id as usize).checked_sub(1),
             is_in_office: self.is_in_office(),

@@ -1,0 +1,128 @@
+//! Where the rows of bulk imports are kept, and whether there is room for them.
+//!
+//! A copy in the log lets an import outlast the store, but it takes every coordinator's disk and links. A cluster that trims
+//! its log already trusts the store with the only copy, so there a large import has none.
+
+use std::num::NonZero;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use futures::future::join;
+use tidewater_api::LARGE_IMPORT_ROWS;
+use tidewater_cluster::chunk_copy;
+use tidewater_frontend::Writer;
+use tidewater_host::{LogSeat, Store};
+use tidewater_model::{BulkChunk, ChunkPiece};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::limits::{CHUNK_CHECKS_MAX, CHUNK_CHECKS_MIN, STORED_ROW_BYTES};
+use crate::refusal::Refusal;
+
+pub struct Chunks {
+    checks: Semaphore,
+    /// The setting of this name.
+    imports_in_store_only: Option<bool>,
+    /// Whether the store has refused the last chunk's marker.
+    is_marker_refused: AtomicBool,
+}
+
+impl Chunks {
+    pub fn new(imports_in_store_only: Option<bool>) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let checks = Semaphore::new(cores.clamp(CHUNK_CHECKS_MIN, CHUNK_CHECKS_MAX));
+        Self { checks, imports_in_store_only, is_marker_refused: AtomicBool::new(false) }
+    }
+
+    /// Waits until few enough chunks are being unpacked.
+    pub async fn begin_check(&self) -> SemaphorePermit<'_> {
+        self.checks.acquire().await.expect("it is never closed")
+    }
+
+    /// Whether the chunks of an import that has declared so many rows get no copy in the log.
+    pub fn are_in_store_only(&self, writer: &Writer, rows: u64) -> bool {
+        let is_trimmed = writer.control().read(|state| state.cluster_settings()?.trim_after).is_some();
+        is_trimmed && self.imports_in_store_only.unwrap_or(rows >= LARGE_IMPORT_ROWS)
+    }
+
+    /// Refuses a large import that would fill the store's disk, or those of most coordinators. A bucket does not tell its room.
+    pub async fn ensure_room(&self, writer: &Writer, rows: u64, seats: &[LogSeat]) -> Result<(), Refusal> {
+        if rows < LARGE_IMPORT_ROWS {
+            return Ok(());
+        }
+        ensure_fit(rows, writer.store().spare_bytes().await, "the store's disk has", "Make room there")?;
+        if self.are_in_store_only(writer, rows) {
+            return Ok(());
+        }
+        let advice = "The log keeps a copy of an import unless it is trimmed. Make room, or set `trim_after` if the store \
+                      may have the only copy, and leave `imports_in_store_only` unset";
+        ensure_fit(rows, spare_bytes_of_most(seats), "most coordinators' disks have", advice)
+    }
+
+    /// Has the store keep an admitted chunk of an import that has declared so many rows, and logs all of any copy but the
+    /// last piece, which is returned.
+    ///
+    /// The two go side by side until the store refuses. Then the store goes first, or an importer that keeps trying
+    /// while that is full would add a chunk to the log each time.
+    pub async fn keep(
+        &self,
+        writer: &Writer,
+        chunk: &BulkChunk,
+        object: &Bytes,
+        declared_rows: u64,
+    ) -> Result<Option<ChunkPiece>, Refusal> {
+        if self.are_in_store_only(writer, declared_rows) {
+            writer.keep_chunk(chunk).await?;
+            return Ok(None);
+        }
+        let keeping = async {
+            let kept = writer.keep_chunk(chunk).await;
+            self.is_marker_refused.store(kept.is_err(), Ordering::Relaxed);
+            kept
+        };
+        let copying = chunk_copy::log_first_pieces(writer.log(), object);
+        if self.is_marker_refused.load(Ordering::Relaxed) {
+            keeping.await?;
+            return Ok(Some(copying.await?));
+        }
+        let (kept, last_piece) = join(keeping, copying).await;
+        kept?;
+        Ok(Some(last_piece?))
+    }
+}
+
+/// The room that a majority of the seats has. One that is silent may have any.
+fn spare_bytes_of_most(seats: &[LogSeat]) -> Option<u64> {
+    let mut spare = Vec::from_iter(seats.iter().map(|seat| if seat.answers { seat.spare_bytes } else { u64::MAX }));
+    spare.sort_unstable();
+    spare.get(seats.len().checked_sub(1)? / 2).copied()
+}
+
+fn ensure_fit(rows: u64, spare_bytes: Option<u64>, disks_have: &str, advice: &str) -> Result<(), Refusal> {
+    let needed = rows.saturating_mul(STORED_ROW_BYTES);
+    let Some(spare) = spare_bytes.filter(|&spare| spare < needed) else { return Ok(()) };
+    let [needed, spare] = [needed, spare].map(|bytes| bytes / 1_000_000);
+    let detail = format!("{rows} rows take about {needed} MB, and {disks_have} {spare} MB to spare. {advice}");
+    Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_most_seats_together_refuse_an_import() {
+        let most = |seats: &[Option<u64>]| {
+            let seat = |spare: &Option<u64>| LogSeat {
+                answers: spare.is_some(),
+                spare_bytes: spare.unwrap_or(0),
+                ..LogSeat::default()
+            };
+            spare_bytes_of_most(&Vec::from_iter(seats.iter().map(seat)))
+        };
+        assert_eq!(most(&[Some(9), Some(1), Some(5)]), Some(5));
+        assert_eq!(most(&[Some(9), Some(1)]), Some(1));
+        assert_eq!(most(&[None, Some(1), None]), Some(u64::MAX));
+        assert_eq!(most(&[]), None);
+    }
+}
