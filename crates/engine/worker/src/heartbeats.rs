@@ -6,6 +6,7 @@ use futures::future::join;
 use tidewater_cluster::store::SharedStore;
 use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Host, RETRY_PAUSE};
+use tidewater_protocol::control::EpochAssignment;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 
@@ -76,10 +77,14 @@ impl Heartbeats {
             if reply.as_ref().is_some_and(|reply| reply.is_trial_wanted) {
                 self.status.request_trial();
             }
-            match reply.map(|reply| reply.assignment.map(|(replica, state)| (replica, state.open()))) {
-                Some(Some((replica, Ok(control)))) => self.status.adopt(replica, control),
-                Some(None) => {}
-                None | Some(Some((_, Err(_)))) => self.host.runtime.sleep(RETRY_PAUSE).await,
+            let is_answered = reply.is_some_and(|reply| {
+                let adopt = |(replica, state): (usize, EpochAssignment)| {
+                    state.open().is_ok_and(|control| self.status.adopt(replica, control))
+                };
+                reply.assignment.is_none_or(adopt)
+            });
+            if !is_answered {
+                self.host.runtime.sleep(RETRY_PAUSE).await;
             }
         }
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_cluster::store::MissingObjects;
 use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Runtime, Watched};
-use tidewater_model::ClusterId;
+use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
@@ -37,6 +37,8 @@ pub(crate) struct EpochStatus {
 #[derive(Default)]
 struct State {
     epoch: Option<Arc<Epoch>>,
+    /// How far the control log had come when it was told of that epoch.
+    position: Position,
     /// The control log as of that epoch, until the computing thread has taken it up.
     assignment: Option<ControlState>,
     /// The same, if the newest term is a repair that this worker has survived.
@@ -99,17 +101,24 @@ impl EpochStatus {
     }
 
     /// Takes in a coordinator's view of the control log, if this replica has a newer epoch in it. A newer term of the same
-    /// epoch is news only to a worker that is not at work there, or if a repair has come in between.
-    pub(crate) fn adopt(&self, replica: usize, control: ControlState) {
-        let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else { return };
+    /// epoch is news only to a worker that is not at work there, or if a repair has come in between. Returns false
+    /// if the view is out of date.
+    pub(crate) fn adopt(&self, replica: usize, control: ControlState) -> bool {
+        let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else {
+            return false;
+        };
+        let position = control.position();
         self.state.update(|state| {
+            // A stand-in may be called to another replica's epoch, which is older than the one that it has been following.
+            let is_newer = |known: &Epoch| match known.replica == epoch.replica {
+                true => epoch.version() > known.version(),
+                false => {
+                    position >= state.position && (epoch.number > known.number || epoch.members.contains(&self.member))
+                }
+            };
             // Numbers start again in a rebuilt or restored cluster, so another cluster's say nothing of which is newer.
-            if state
-                .epoch
-                .as_ref()
-                .is_some_and(|known| known.cluster != epoch.cluster || known.version() >= epoch.version())
-            {
-                return;
+            if state.epoch.as_ref().is_some_and(|known| known.cluster != epoch.cluster || !is_newer(known)) {
+                return false;
             }
             let at_work =
                 state.epoch.as_ref().filter(|it| it.number == epoch.number && it.members.contains(&self.member));
@@ -121,7 +130,9 @@ impl EpochStatus {
                 let term = TermReport { number: epoch.term.number, ..TermReport::default() };
                 *state = State { epoch: Some(epoch), assignment: Some(control), term, ..State::default() };
             }
-        });
+            state.position = position;
+            true
+        })
     }
 
     /// Notes the next term of the epoch in which this worker is at work, unless there has been other news meanwhile.
@@ -161,6 +172,7 @@ impl EpochStatus {
         self.state.with(|state| {
             if state.epoch_number() == epoch.number {
                 let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
+                state.term.can_refill = false;
                 state.trouble = Some(Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) });
             }
         });
@@ -268,6 +280,25 @@ mod tests {
     use tidewater_host::MemoryCluster;
 
     use super::*;
+
+    #[test]
+    fn a_spare_is_called_to_an_older_epoch_of_another_replica_and_no_stale_view_calls_it_back() {
+        let spare = Member { name: "spare".into(), ..Epoch::on_machines(["m"]).members.remove(0) };
+        let status = EpochStatus::new(&MemoryCluster::default().host().runtime, &spare, 0);
+        let mut control = ControlState::default();
+        for (number, replica) in [(1, 1), (2, 0)] {
+            let epoch = Epoch { number, replica, replicas: 2, ..Epoch::on_machines(["a", "b"]) };
+            control.apply(number, tidewater_protocol::control::ControlRecord::Claim(Arc::new(epoch)));
+        }
+        let mut replicas = control.replicas().to_vec();
+        Arc::make_mut(replicas[1].epoch.as_mut().unwrap()).members[1] = spare;
+        let mut later = control.clone().assuming_replicas(replicas);
+        later.apply(3, tidewater_protocol::control::ControlRecord::Marker);
+        for (replica, view, followed) in [(0, &control, 2), (1, &control, 2), (1, &later, 1), (0, &control, 1)] {
+            status.adopt(replica, view.clone());
+            assert_eq!(status.epoch().unwrap().number, followed);
+        }
+    }
 
     #[test]
     fn trouble_lasts_for_its_own_epoch_only() {

@@ -8,10 +8,15 @@ use std::time::Duration;
 
 use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness, THROUGH_PEER};
 
-use crate::limits::diagnosis::{PATIENCE, PROBATION_MAX, SUSPECT_STORE_PATIENCE};
+use crate::limits::diagnosis::{
+    LAGGING_PATIENCE, LAGGING_PROBATION_MIN, PATIENCE, PROBATION_MAX, SUSPECT_STORE_PATIENCE,
+};
 
 /// A result is bad if it is more than this many times what most of the members have.
 const TIMES_SLOWER: u32 = 4;
+/// A worker *lags* if it waits this long for its processor, though for less than [`SLOW_CHECK`]. In a trial that is two
+/// sevenths of a processor. A worker's own threads can keep a trial waiting for about half as long.
+pub(crate) const LAGGING_WAIT: Duration = Duration::from_millis(50);
 /// To be found sick a worker must be bad for over three parts in four of the time, and to get well, good for as much.
 const CONTRARY_WEIGHT: u32 = 3;
 
@@ -41,6 +46,8 @@ struct Diagnosis {
     /// The run that was examined. A restart may have mended anything, so only `probation` outlasts one.
     incarnation: Option<u64>,
     sickness: Option<Sickness>,
+    /// Whether its processor's lagging was all that its last bad result showed.
+    is_only_lagging: bool,
     /// The last bad result, and when it was.
     last_symptom: Option<(Sickness, Duration)>,
     /// Rises towards [`PATIENCE`] while a well worker's results are bad, and falls to zero as a sick one's are good.
@@ -64,16 +71,23 @@ impl Diagnoses {
             let is_store_excused =
                 (report.is_member || excuses.is_store_suspect) && report.checks.store == Some(THROUGH_PEER);
             let store = report.checks.store.filter(|_| !is_store_excused);
-            let symptom = peers.symptom(&CheckResults { network, store, ..report.checks }, report.is_member);
+            let checks = CheckResults { network, store, ..report.checks };
+            let grave = peers.symptom(&checks, report.is_member, SLOW_CHECK);
+            let processor = CheckResults { processor: checks.processor, ..CheckResults::default() };
+            let symptom = grave.or_else(|| peers.symptom(&processor, report.is_member, LAGGING_WAIT));
             let diagnosis = self.0.entry(report.name.into()).or_default();
             if diagnosis.incarnation.replace(report.incarnation) != Some(report.incarnation) {
                 // To keep a newcomer out costs nothing, so one bad result is enough.
-                (diagnosis.sickness, diagnosis.evidence) = (symptom.filter(|_| !report.is_member), Duration::ZERO);
+                (diagnosis.sickness, diagnosis.evidence) = (grave.filter(|_| !report.is_member), Duration::ZERO);
             }
             if !(report.is_member && excuses.is_recovering && symptom.is_some_and(Sickness::is_slowness)) {
                 let is_doubtful = excuses.is_store_suspect && symptom == Some(Sickness::NoStore);
-                let weight = if is_doubtful { PATIENCE.div_duration_f64(SUSPECT_STORE_PATIENCE) } else { 1.0 };
-                diagnosis.weigh(symptom, elapsed.mul_f64(weight), now);
+                let patience = match symptom {
+                    _ if is_doubtful => SUSPECT_STORE_PATIENCE,
+                    Some(_) if grave.is_none() && diagnosis.sickness.is_none() => LAGGING_PATIENCE,
+                    _ => PATIENCE,
+                };
+                diagnosis.weigh(symptom, grave.is_some(), elapsed.mul_f64(PATIENCE.div_duration_f64(patience)), now);
                 if diagnosis.sickness.is_none() && diagnosis.evidence >= PATIENCE {
                     proven.extend(symptom.map(|symptom| (symptom, report.machine)));
                 }
@@ -105,13 +119,21 @@ impl Diagnoses {
         self.0.get(name).is_some_and(|diagnosis| diagnosis.incarnation == Some(incarnation))
     }
 
+    pub(crate) fn is_only_lagging(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|diagnosis| diagnosis.is_only_lagging)
+    }
+
     pub(crate) fn sickness(&self, name: &str, incarnation: u64) -> Option<Sickness> {
         self.0.get(name).filter(|diagnosis| diagnosis.incarnation == Some(incarnation))?.sickness
     }
 }
 
 impl Diagnosis {
-    fn weigh(&mut self, symptom: Option<Sickness>, elapsed: Duration, now: Duration) {
+    fn weigh(&mut self, symptom: Option<Sickness>, is_grave: bool, elapsed: Duration, now: Duration) {
+        // What it was found sick of stands, or one result near the limit would change who is to be at work.
+        if symptom.is_some() && (self.sickness.is_none() || (is_grave && symptom != self.sickness)) {
+            self.is_only_lagging = !is_grave;
+        }
         self.last_symptom = symptom.map(|symptom| (symptom, now)).or(self.last_symptom);
         let contrary = elapsed * CONTRARY_WEIGHT;
         self.evidence = match (self.sickness, symptom) {
@@ -130,7 +152,8 @@ impl Diagnosis {
 
     fn confirm(&mut self, sickness: Sickness, is_member: bool, now: Duration) {
         if is_member {
-            self.probation = (self.probation * 2).clamp(PATIENCE, PROBATION_MAX);
+            let least = if self.is_only_lagging { LAGGING_PROBATION_MIN } else { PATIENCE };
+            self.probation = (self.probation * 2).clamp(least, PROBATION_MAX);
         }
         (self.sickness, self.evidence, self.sick_at) = (Some(sickness), self.probation.max(PATIENCE), now);
     }
@@ -149,10 +172,10 @@ impl Results {
         Self(checks)
     }
 
-    /// The first check at which more than half of the others do much better.
-    fn symptom(&self, checks: &CheckResults, is_among_them: bool) -> Option<Sickness> {
+    /// The first check that took at least so `long`, and at which more than half of the others do much better.
+    fn symptom(&self, checks: &CheckResults, is_among_them: bool, long: Duration) -> Option<Sickness> {
         let is_bad = |(results, own): (&Vec<Duration>, Option<Duration>)| {
-            let Some(own) = own.filter(|&own| own >= SLOW_CHECK) else { return false };
+            let Some(own) = own.filter(|&own| own >= long) else { return false };
             let better = results.partition_point(|result| result.saturating_mul(TIMES_SLOWER) < own);
             better * 2 > results.len() - usize::from(is_among_them)
         };

@@ -96,7 +96,7 @@ pub struct CoordinatorConfig {
     /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks,
     /// and it must be at least [`FAILURE_TIMEOUT_MIN`].
     pub failure_timeout: Duration,
-    /// Whether the epochs that it claims for a lone replica are repaired in place when they lose workers.
+    /// Whether the epochs that it claims are repaired in place when they lose workers.
     pub repairs: bool,
     /// Whether the settings' `trim_after` is an operator's, and not the default for this store.
     pub is_trim_after_given: bool,
@@ -320,9 +320,9 @@ impl Coordinator {
     /// Decides for every replica, and begins anew whenever the cluster is given another policy.
     async fn decide_by_logged_policy(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         let at_start = control.read(|state| (state.epoch_number(), state.declared()));
-        let mut since = self.created;
+        let (mut since, repairs) = (self.created, &futures::lock::Mutex::new(()));
         loop {
-            let decide = |replica| Box::pin(self.decide_epochs(control, replica, since, at_start));
+            let decide = |replica| Box::pin(self.decide_epochs(control, replica, since, at_start, repairs));
             let deciding = select_all((0..self.state.replicas()).map(decide));
             let policy = self.state.policy();
             let change = control.until(|state| (Policy::of(state, &self.start) != policy).then_some(()));
@@ -332,13 +332,14 @@ impl Coordinator {
         }
     }
 
-    /// `at_start` is how far the cluster had come when this coordinator first looked.
+    /// `at_start` is how far the cluster had come when this coordinator first looked. `repairs` is held while one is proposed.
     async fn decide_epochs(
         &self,
         control: &Control,
         replica: usize,
         since: Duration,
         at_start: (u64, Declaration),
+        repairs: &futures::lock::Mutex<()>,
     ) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
         let Policy { replicas: wanted, supervision } = self.state.policy();
@@ -364,7 +365,9 @@ impl Coordinator {
             }
             let (newest, epoch, decision) = control.read(|state| {
                 let decision = self.state.with_pool(replica, |pool, now| {
-                    let is_last = state.is_last_in_step(replica) && !pool.has_stopped(state.replica(replica), now);
+                    // Another replica's repair may be on its way to the log.
+                    let is_last = state.is_last_in_step(replica) || repairs.try_lock().is_none();
+                    let is_last = is_last && !pool.has_stopped(state.replica(replica), now);
                     membership.decide(pool, state, is_last, now)
                 });
                 (state.epoch_number(), state.replica(replica).epoch_number(), decision)
@@ -395,11 +398,18 @@ impl Coordinator {
                 Decision::Amend(amendment) => {
                     let Amendment { term, joining, draining, resizing, is_repair, .. } = &amendment;
                     match resizing {
-                        Some(reason) if *is_repair => tracing::info!(epoch, term, "repairing an epoch: {reason}"),
+                        Some(reason) if *is_repair => tracing::info!(
+                            epoch,
+                            term,
+                            replica,
+                            stand_ins = joining.len(),
+                            "repairing an epoch: {reason}"
+                        ),
                         None => tracing::info!(epoch, term, replica, "finishing a resize"),
                         Some(_) if joining.is_empty() && draining.is_empty() => {}
                         Some(reason) => tracing::info!(epoch, term, replica, "resizing an epoch: {reason}"),
                     }
+                    let _turn = if *is_repair { Some(repairs.lock().await) } else { None };
                     control.propose(&ControlRecord::Amend(Box::new(amendment))).await?;
                 }
                 Decision::Halt(halt) => {
@@ -446,7 +456,7 @@ impl Coordinator {
             is_shadow,
             is_voluntary: self.state.stopped(state).get(replica) == Some(&false)
                 && state.required_change(replica).is_none(),
-            is_repairable: self.state.policy().supervision.repairs && replicas == 1,
+            is_repairable: self.state.policy().supervision.repairs,
             nonce: mix_all([self.config.seed, number]),
             // It is kept, so that vertices which were placed at their homes are still there after a recovery.
             home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),

@@ -25,8 +25,12 @@ pub(crate) mod diagnosis {
     /// The same for failing to reach a store that seems to be at fault itself, even through a peer. Supersteps do not need
     /// the store meanwhile.
     pub(crate) const SUSPECT_STORE_PATIENCE: Duration = Duration::from_secs(120);
+    /// The same for a processor that is only somewhat slow. A busy machine keeps any worker waiting now and then.
+    pub(crate) const LAGGING_PATIENCE: Duration = Duration::from_secs(60);
     /// A worker must do well for [`PATIENCE`] to come back, and twice as long after each relapse, up to this.
     pub(crate) const PROBATION_MAX: Duration = Duration::from_secs(3600);
+    /// One that has lagged starts with this, since any worker looks well once it is idle.
+    pub(crate) const LAGGING_PROBATION_MIN: Duration = Duration::from_secs(600);
 }
 
 pub(crate) mod failure_detector {
@@ -105,8 +109,6 @@ pub(crate) mod membership {
     pub(crate) const FIRST_GATHERING: Duration = Duration::from_secs(10);
     /// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
     pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
-    /// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
-    pub(crate) const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
     /// A recovery that has been held up for this long may need the workers that are being left out.
     pub(crate) const HOLD_UP_MAX: Duration = Duration::from_secs(300);
     /// So may one that takes this long with nothing known to hold it up. The largest graphs load in minutes.
@@ -146,6 +148,15 @@ pub(crate) mod quarantine {
     /// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
     pub(crate) const LENGTH_MIN: Duration = Duration::from_secs(30);
     pub(crate) const LENGTH_MAX: Duration = Duration::from_secs(3600);
+}
+
+pub(crate) mod repairing {
+    use super::Duration;
+
+    /// How long a refill waits for lost workers that nobody could stand in for. A supervisor restarts one sooner.
+    pub(crate) const RETURN_WAIT: Duration = Duration::from_millis(750);
+    /// The same while another replica serves.
+    pub(crate) const COVERED_RETURN_WAIT: Duration = Duration::from_secs(5);
 }
 
 pub(crate) mod resizing {

@@ -28,7 +28,7 @@ impl MeetingScheduler {
         }
         let is_waiting = |(number, replica): (usize, &ReplicaState)| {
             let is_at_work = has_stopped.get(number) == Some(&false) && replica.is_running(replica.epoch_number());
-            is_at_work && replica.has_recovered() && replica.met <= replica.missed
+            is_at_work && replica.has_recovered() && !replica.is_repairing() && replica.met <= replica.missed
         };
         let has_waited = |interval| self.called.is_none_or(|(_, time)| now >= time + interval);
         let has_news = state.declared().cutoff > state.meetings().newest_cutoff();

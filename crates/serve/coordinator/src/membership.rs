@@ -3,11 +3,11 @@
 //! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
 //! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
 //! most one more. Only the wait for enough workers to hold the graph has no bound. If the present epoch
-//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If some are lost or slow,
+//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If some are lost or sick,
 //! `repairing.rs` is asked whether it can go on without them.
 
 use crate::limits::membership::{
-    CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, RECOVERY_YOUTH, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
+    CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
 };
 #[cfg(test)]
 mod tests;
@@ -19,13 +19,14 @@ use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, W
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
 use tidewater_protocol::messages::{Ending, Trouble};
+use tidewater_protocol::sickness::Sickness;
 use tidewater_protocol::term::Amendment;
 
 use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
 use crate::losses::{self, SILENT_EARLIER};
 use crate::outages::{can_repeat_recovery, with_leader_first};
 use crate::quarantine::Failure;
-use crate::repairing::{Plan, plan_repair};
+use crate::repairing::{Plan, Repair, Repairer};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
 use crate::worker_pool::{Fitness, GATHERING, WorkerPool};
@@ -61,8 +62,8 @@ pub(crate) struct Membership {
     repairs: bool,
     /// No resize begins or goes on before this time.
     resize_from: Duration,
-    /// Until when the recovery that this coordinator began is young. One that it has taken over may be of any age.
-    young_until: Duration,
+    /// Since when a repair has been put off for workers that may come back.
+    repair_waits_since: Option<Duration>,
 }
 
 /// When this coordinator saw the replica's steps in the control log, which has no clock.
@@ -136,7 +137,7 @@ impl Membership {
             is_retirement_waiting: false,
             repairs: false,
             resize_from: now,
-            young_until: Duration::ZERO,
+            repair_waits_since: None,
         }
     }
 
@@ -166,7 +167,7 @@ impl Membership {
             self.waiting_since = now;
         }
         self.progress.note(pool, replica, now);
-        let is_recovering = self.progress.is_recovering(replica, now);
+        let is_recovering = self.progress.is_recovering(replica, now) || replica.is_repairing();
         // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
         if is_recovering {
             pool.extend_quarantines(elapsed);
@@ -182,18 +183,26 @@ impl Membership {
         }
 
         let is_halted = state.halt_of(self.replica).is_some();
-        let plan = if self.repairs { plan_repair(pool, state, &[], now) } else { Plan::Nothing };
+        let since = self.repair_waits_since.take().unwrap_or(now);
+        let plan = self.repairer(pool, state, now).map_or(Plan::Nothing, |repairer| repairer.of_losses(now - since));
         let obstacle = match plan {
-            Plan::Repair { mut amendment, lost } => {
+            Plan::Repair(Repair { mut amendment, lost, failure }) => {
                 if let Some(earlier) = self.progress.earlier_silence(replica.members(), |member| lost.contains(member))
                 {
                     amendment.resizing = amendment.resizing.map(|reason| format!("{reason}, after {earlier}"));
                 }
                 lost.iter().for_each(|member| pool.note_lost(member));
-                pool.blame(replica, &lost[0].name, Failure::Absence, now);
+                pool.blame(replica, &lost[0].name, failure, now);
                 return self.repair(amendment, now);
             }
-            Plan::Obstacle(obstacle) => Some(EpochError::CannotRepair(obstacle)),
+            Plan::Wait => {
+                self.repair_waits_since = Some(since);
+                return Decision::Wait;
+            }
+            Plan::Obstacle(obstacle) => {
+                self.repair_waits_since = Some(since);
+                Some(EpochError::CannotRepair(obstacle))
+            }
             Plan::Nothing => None,
         };
         let fault = self.fault(pool, state, is_last_in_step, now).map(|fault| match obstacle {
@@ -247,17 +256,20 @@ impl Membership {
                 }
             }
         }
-        let is_slow = |member: &&Member| !members.contains(member) && pool.fitness(member, now) == Fitness::Slow;
-        let slow = Vec::from_iter(replica.members().iter().filter(is_slow));
-        if self.repairs
-            && !is_needed
-            && let Plan::Repair { amendment, .. } = plan_repair(pool, state, &slow, now)
-        {
-            return self.repair(amendment, now);
+        if !is_needed && let Plan::Repair(repair) = self.repair_of_sickness(pool, state, &members, now) {
+            return self.repair(repair.amendment, now);
         }
         self.best_offer = None;
-        self.young_until = now + RECOVERY_YOUTH;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
+    }
+
+    fn repairer<'a>(&self, pool: &'a WorkerPool, state: &'a ControlState, now: Duration) -> Option<Repairer<'a>> {
+        Repairer::new(pool, state, Roster::new(pool, state, self.target, now), now).filter(|_| self.repairs)
+    }
+
+    /// The repair that would be rid of the sick members which are not `chosen`.
+    fn repair_of_sickness(&self, pool: &WorkerPool, state: &ControlState, chosen: &[Member], now: Duration) -> Plan {
+        self.repairer(pool, state, now).map_or(Plan::Nothing, |it| it.of_sickness(|member| !chosen.contains(member)))
     }
 
     fn repair(&mut self, amendment: Amendment, now: Duration) -> Decision {
@@ -311,9 +323,15 @@ impl Membership {
         }
         let is_safe = self.can_load(pool, replica, chosen) && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
+        let is_worth_leaving_out = |sickness: Sickness| match sickness {
+            Sickness::NoStore if replica.has_recovered() && pool.does_another_save(state) => {
+                is_safe && matches!(self.repair_of_sickness(pool, state, chosen, now), Plan::Repair(_))
+            }
+            _ => sickness.stops_supersteps() || is_worth_ending,
+        };
         let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
         if let Some((member, sickness)) =
-            sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_worth_ending))
+            sick.find(|(member, sickness)| !chosen.contains(member) && is_worth_leaving_out(*sickness))
         {
             return Some(format!("{} is sick ({})", member.name, sickness.name()));
         }
@@ -383,7 +401,6 @@ impl Membership {
         let since = self.offered_since(merit, now);
 
         let whole = roster.wanted().max(self.progress.most_members.saturating_sub(roster.retired()));
-        let is_growth = chosen.len() > roster.members().len();
         // With several replicas, stand-ins would be given back in yet another epoch when the stragglers come.
         let are_some_missing = chosen.len() < whole
             || roster.is_any_unexamined()
@@ -396,8 +413,7 @@ impl Membership {
         } else {
             Duration::ZERO
         };
-        let may_interrupt = !is_recovering || (is_growth && now < self.young_until);
-        may_interrupt && now >= since + wait
+        !is_recovering && now >= since + wait
     }
 
     /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.

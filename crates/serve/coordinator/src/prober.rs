@@ -1,4 +1,5 @@
-//! Noticing lost workers long before the failure timeout, in an epoch that can be repaired.
+//! Noticing a lone replica's lost workers long before the failure timeout, in an epoch that can be repaired. Among
+//! several replicas another hides the wait, and most freezes end sooner than a refill would.
 //!
 //! The active coordinator keeps a call open to every member, which fails as soon as that process dies. A frozen one is
 //! suspected when its heartbeat is late. A suspect is lost only if peers that do answer cannot reach it either.
@@ -29,7 +30,8 @@ pub(crate) async fn keep_probing(
 ) -> Infallible {
     let host = control.host();
     let mut prober = Prober { host, state, patience_factor: 1, last_freeze: Duration::ZERO };
-    let repairable = |state: &ControlState| state.replica(0).epoch.clone().filter(|epoch| epoch.keeps_pieces());
+    let repairable =
+        |state: &ControlState| state.replica(0).epoch.clone().filter(|epoch| epoch.replicas == 1 && epoch.can_refill());
     let members_of = |epoch: &Arc<Epoch>| (epoch.number, epoch.term.members_since);
     loop {
         let epoch = control.until_claimed(repairable).await;

@@ -1,15 +1,22 @@
-//! Whether an epoch that has lost workers can go on without them. If the survivors find that it cannot after all, they
-//! give it up, so a wrong decision here costs time and never an answer.
+//! Whether an epoch that has lost workers can go on without them, and who refills their ranks. If the survivors find
+//! that it cannot after all, they give it up, so a wrong decision here costs time and never an answer.
+//!
+//! A stand-in loads one share, and leaves every vertex where it was. To share a rank out instead costs the survivors
+//! memory and the placement. So a worker that may be restarting is given a moment. `journal/ordering-refills.md` has the reasons.
 
 use std::time::Duration;
 
 use tidewater_model::Rank;
-use tidewater_protocol::control::ControlState;
+use tidewater_protocol::control::{ControlState, ReplicaState};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::memory::FULL_PERCENT;
+use tidewater_protocol::messages::TermReport;
 use tidewater_protocol::term::Amendment;
 
+use crate::limits::repairing::{COVERED_RETURN_WAIT, RETURN_WAIT};
 use crate::losses::describe_absent;
+use crate::quarantine::Failure;
+use crate::roster::Roster;
 use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The ranks below the leader's are not used again, and every table by rank keeps room for them.
@@ -19,73 +26,207 @@ const LOST_LEADERS_MAX: Rank = 256;
 pub(crate) enum Plan {
     /// None is lost, or the epoch has to end anyway.
     Nothing,
-    /// `lost` is not empty.
-    Repair { amendment: Amendment, lost: Vec<Member> },
+    /// Stand-ins may be about to turn up.
+    Wait,
+    Repair(Repair),
     /// Why only a new epoch can go on without them.
     Obstacle(&'static str),
 }
 
-/// `slow` members count as lost, since to drain them would take longer than a reload.
-pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, slow: &[&Member], now: Duration) -> Plan {
-    let replica = state.replica(pool.replica());
-    let detector = pool.detector();
-    let Some(epoch) = replica.epoch.as_deref().filter(|epoch| epoch.keeps_pieces()) else { return Plan::Nothing };
-    let is_lost = |member: &Member| {
-        slow.contains(&member)
-            || detector.has_restarted(member)
-            || detector.is_silent(&member.name, now)
-            || detector.verdict(&member.name).is_some()
-    };
-    if !epoch.members.iter().any(is_lost) {
-        return Plan::Nothing;
-    }
-    // A machine's workers fall silent a heartbeat apart.
-    let is_missing = |member: &&Member| is_lost(member) || !detector.is_responsive(&member.name, now);
-    let lost = Vec::from_iter(epoch.members.iter().filter(is_missing).cloned());
-    let has_listened = detector.listened_for(now) >= GATHERING || lost.iter().all(is_lost);
-    let can_go_on = || {
-        replica.is_running(epoch.number)
-            && replica.has_recovered()
-            && pool.troubles(replica).all(|(member, _)| lost.contains(member))
-            && state.halt_of(epoch.replica).is_none()
-            && state.required_change(epoch.replica).is_none()
-    };
-    // A coordinator that misses most workers may be cut off itself, or the whole cluster is being restarted.
-    if !has_listened || lost.len() * 2 > epoch.members.len() || !can_go_on() {
-        return Plan::Nothing;
-    }
-    let is_left_out = |&rank: &Rank| lost.contains(epoch.member(rank)) || replica.is_joining(epoch.member(rank));
-    let vacated = Vec::from_iter(epoch.ranks().filter(is_left_out));
-    let had_share = |rank: &Rank| vacated.contains(rank) && !replica.is_joining(epoch.member(*rank));
-    let survivors = epoch.members.len() - vacated.len();
+pub(crate) struct Repair {
+    pub amendment: Amendment,
+    /// Not empty.
+    pub lost: Vec<Member>,
+    /// How the first of them failed.
+    pub failure: Failure,
+}
 
-    Plan::Obstacle(if protected_workers(pool, epoch).max() == Some(0) {
-        "the workers had no pieces of each other, or were in a full run"
-    } else if epoch.ranks().filter(had_share).any(|owner| epoch.piece_holders(owner).iter().any(had_share)) {
-        "a worker was lost together with one that held a piece of it"
-    } else if survivors < 2 || !pool.has_memory(&epoch.members, survivors, FULL_PERCENT) {
-        "too few workers are left"
-    } else if epoch.leader() > LOST_LEADERS_MAX {
-        "it has lost too many leaders"
-    } else if state.next_role(epoch.replica, false).is_some_and(|role| role.settings != epoch.settings) {
-        "new settings are waiting for a new epoch"
-    } else {
-        let reason = match pool.sickness(&lost[0]) {
-            Some(sickness) if slow.contains(&&lost[0]) => format!("{} is sick ({})", lost[0].name, sickness.name()),
-            _ => describe_absent(&epoch.members, |it| detector.has_restarted(it), |it| lost.contains(it))
-                .expect("a member is lost"),
-        };
-        match Amendment::repair(epoch, vacated, &reason) {
-            Some(amendment) => return Plan::Repair { amendment, lost },
-            None => "both copies of some results were lost, or the next leader is draining",
+/// The view at one moment of a replica whose workers prepare for repairs.
+pub(crate) struct Repairer<'a> {
+    pool: &'a WorkerPool,
+    state: &'a ControlState,
+    roster: Roster<'a>,
+    replica: &'a ReplicaState,
+    epoch: &'a Epoch,
+    /// Whether the workers' core takes stand-ins.
+    refills: bool,
+    now: Duration,
+}
+
+impl<'a> Repairer<'a> {
+    /// `None` if the replica's epoch cannot be repaired, whoever is lost. One that is on trial or disputed has no readers,
+    /// and operators restart its workers in order to end its epoch.
+    pub(crate) fn new(
+        pool: &'a WorkerPool,
+        state: &'a ControlState,
+        roster: Roster<'a>,
+        now: Duration,
+    ) -> Option<Self> {
+        let replica = state.replica(pool.replica());
+        let epoch = replica.epoch.as_deref()?;
+        let refills = epoch.can_refill() && reports(pool, epoch).any(|report| report.can_refill);
+        let can_go_on = (refills || epoch.keeps_pieces())
+            && replica.is_running(epoch.number)
+            && replica.has_recovered()
+            && !replica.is_shadow()
+            && replica.dispute.is_none()
+            && state.halt_of(epoch.replica).is_none()
+            && state.required_change(epoch.replica).is_none();
+        can_go_on.then_some(Self { pool, state, roster, replica, epoch, refills, now })
+    }
+
+    /// Repairs the loss of the members that are absent, or that their peers cannot reach, after it has `waited` so long.
+    pub(crate) fn of_losses(&self, waited: Duration) -> Plan {
+        let Self { pool, epoch, now, .. } = *self;
+        let detector = pool.detector();
+        if !epoch.members.iter().any(|member| self.is_absent(member)) {
+            return self.of_suspect();
         }
+        let lost = self.with_missing(&[]);
+        if detector.listened_for(now) < GATHERING && !lost.iter().all(|member| self.is_absent(member)) {
+            return Plan::Nothing;
+        }
+        let reason = describe_absent(&epoch.members, |it| detector.has_restarted(it), |it| lost.contains(it));
+        match self.plan(lost, Failure::Absence, &reason.expect("a member is lost")) {
+            Plan::Repair(repair) if self.is_worth_waiting(&repair, waited) => Plan::Wait,
+            Plan::Obstacle(TOO_FEW) if self.refills && waited < self.return_wait() => Plan::Wait,
+            plan => plan,
+        }
+    }
+
+    /// Leaves out members that are sick, since to drain them would take longer than a reload. Pieces are of use only
+    /// against slowness.
+    pub(crate) fn of_sickness(&self, is_unwanted: impl Fn(&Member) -> bool) -> Plan {
+        let sick = self.epoch.members.iter().filter_map(|member| Some((member, self.pool.sickness(member)?)));
+        let sick =
+            Vec::from_iter(sick.filter(|(member, it)| is_unwanted(member) && (self.refills || it.is_slowness())));
+        let Some((first, sickness)) = sick.first() else { return Plan::Nothing };
+        let lost = self.with_missing(&Vec::from_iter(sick.iter().map(|(member, _)| *member)));
+        self.plan(lost, Failure::Absence, &format!("{} is sick ({})", first.name, sickness.name()))
+    }
+
+    /// If anyone may be dead, that explains a suspicion better than the network does.
+    fn of_suspect(&self) -> Plan {
+        let Self { pool, epoch, now, .. } = *self;
+        let mut accusers = pool.troubles(self.replica).filter(|(member, _)| self.is_holding_on(member));
+        let accusation = accusers.find_map(|(accuser, trouble)| {
+            let suspect = epoch.members.iter().find(|member| Some(&member.name) == trouble.suspect.as_ref())?;
+            Some((suspect, format!("{} gave up: {}", accuser.name, trouble.reason)))
+        });
+        match accusation {
+            None => Plan::Nothing,
+            Some(_) if !epoch.members.iter().all(|it| pool.detector().is_responsive(&it.name, now)) => Plan::Wait,
+            Some((suspect, reason)) => self.plan(vec![suspect.clone()], Failure::Unreachable, &reason),
+        }
+    }
+
+    fn plan(&self, lost: Vec<Member>, failure: Failure, reason: &str) -> Plan {
+        let Self { pool, state, replica, epoch, .. } = *self;
+        // A coordinator that misses most workers may be cut off itself, or the whole cluster is being restarted.
+        let have_survivors_graphs = pool.troubles(replica).all(|(it, _)| lost.contains(it) || self.is_holding_on(it));
+        if lost.len() * 2 > epoch.members.len() || !have_survivors_graphs {
+            return Plan::Nothing;
+        }
+        let (vacated, stand_ins) = self.assign(&lost);
+        let is_emptied = |rank: &Rank| vacated.contains(rank) && self.has_share(*rank);
+        let holders =
+            |rank| if self.refills { Vec::from_iter(epoch.tail_holder(rank)) } else { epoch.piece_holders(rank) };
+        let workers = epoch.members.len() - vacated.len() + stand_ins.len();
+        let role = state.next_role(epoch.replica, false);
+
+        Plan::Obstacle(if protected_workers(pool, epoch).max() == Some(0) {
+            "the workers had no pieces of each other, or were in a full run"
+        } else if epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied)) {
+            "a worker was lost together with one that held a piece of it"
+        } else if workers < 2 || !pool.has_memory(&epoch.members, workers, FULL_PERCENT) {
+            TOO_FEW
+        } else if epoch.leader() > LOST_LEADERS_MAX {
+            "it has lost too many leaders"
+        } else if role.is_some_and(|role| role.settings != epoch.settings || role.is_shadow) {
+            "new settings are waiting for a new epoch"
+        } else {
+            match Amendment::repair(epoch, vacated, stand_ins, reason) {
+                Some(amendment) => return Plan::Repair(Repair { amendment, lost, failure }),
+                None => "both copies of some results were lost, or the next leader is draining",
+            }
+        })
+    }
+
+    /// The ranks to vacate, and the stand-ins for the first of them. A worker that is back gets its own rank, whose share
+    /// may be on its disk, and one that is refilling a rank goes on with that.
+    fn assign(&self, lost: &[Member]) -> (Vec<Rank>, Vec<Member>) {
+        let Self { replica, epoch, .. } = *self;
+        let is_vacated = |&rank: &Rank| lost.contains(epoch.member(rank)) || replica.is_joining(epoch.member(rank));
+        let (mut refilled, mut stand_ins) = (Vec::new(), Vec::new());
+        let mut open = Vec::from_iter(epoch.ranks().filter(is_vacated));
+        if self.refills {
+            let has_share = |rank: Rank| self.has_share(rank) && !epoch.is_draining(rank);
+            let mut offered = self.roster.stand_ins(lost);
+            for rank in open.clone().into_iter().filter(|&rank| has_share(rank)) {
+                let former = epoch.member(rank);
+                let own = offered.iter().position(|it| it.name == former.name).map(|place| offered.remove(place));
+                if let Some(stand_in) = own.or_else(|| (!lost.contains(former)).then(|| former.clone())) {
+                    refilled.push(rank);
+                    stand_ins.push(stand_in);
+                }
+            }
+            let others = Vec::from_iter(open.iter().copied().filter(|&it| has_share(it) && !refilled.contains(&it)));
+            for (rank, stand_in) in others.into_iter().zip(offered) {
+                refilled.push(rank);
+                stand_ins.push(stand_in);
+            }
+            open.retain(|rank| !refilled.contains(rank));
+        }
+        ([refilled, open].concat(), stand_ins)
+    }
+
+    /// Whether the lost workers may yet come back, and spare the survivors a share. A machine's workers come back a moment
+    /// apart, and should not take up a part of a spare machine meanwhile.
+    fn is_worth_waiting(&self, Repair { amendment, lost, .. }: &Repair, waited: Duration) -> bool {
+        let back = lost.iter().filter(|it| amendment.joining.iter().any(|stand_in| stand_in.name == it.name)).count();
+        let is_short = amendment.joining.len() < amendment.vacated.len();
+        self.refills && waited < self.return_wait() && (is_short || (1..lost.len()).contains(&back))
+    }
+
+    fn return_wait(&self) -> Duration {
+        if self.roster.is_covered() { COVERED_RETURN_WAIT } else { RETURN_WAIT }
+    }
+
+    /// These members, and all that have not been heard lately. A machine's workers fall silent a heartbeat apart.
+    fn with_missing(&self, members: &[&Member]) -> Vec<Member> {
+        let is_missing = |it: &Member| self.is_absent(it) || !self.pool.detector().is_responsive(&it.name, self.now);
+        self.epoch.members.iter().filter(|member| members.contains(member) || is_missing(member)).cloned().collect()
+    }
+
+    /// A rank that was joining in a resize has none yet.
+    fn has_share(&self, rank: Rank) -> bool {
+        self.replica.is_repairing() || !self.replica.is_joining(self.epoch.member(rank))
+    }
+
+    fn is_absent(&self, member: &Member) -> bool {
+        let detector = self.pool.detector();
+        detector.has_restarted(member)
+            || detector.is_silent(&member.name, self.now)
+            || detector.verdict(&member.name).is_some()
+    }
+
+    /// Whether a member that has given up has kept its graph, and is waiting for a repair.
+    fn is_holding_on(&self, member: &Member) -> bool {
+        self.pool.detector().latest(&member.name).is_some_and(|heartbeat| heartbeat.term.can_refill)
+    }
+}
+
+const TOO_FEW: &str = "too few workers are left";
+
+/// What each member last said of the epoch. One that has just joined has said nothing.
+fn reports(pool: &WorkerPool, epoch: &Epoch) -> impl Iterator<Item = TermReport> {
+    epoch.members.iter().map(|member| {
+        let latest = pool.detector().latest(&member.name).filter(|it| it.epoch == epoch.number);
+        latest.map_or_else(TermReport::default, |heartbeat| heartbeat.term)
     })
 }
 
-/// How many workers are protected by pieces, as each member last said. One that has just joined says 0.
+/// How many workers could be rebuilt, as each member last said.
 pub(crate) fn protected_workers(pool: &WorkerPool, epoch: &Epoch) -> impl Iterator<Item = u64> {
-    epoch.members.iter().map(|member| {
-        let latest = pool.detector().latest(&member.name).filter(|it| it.epoch == epoch.number);
-        latest.map_or(0, |heartbeat| heartbeat.term.protected_workers)
-    })
+    reports(pool, epoch).map(|report| report.protected_workers)
 }

@@ -71,9 +71,6 @@ impl<'a> Resizer<'a> {
         let epoch = self.epoch;
         let staying = epoch.staying_ranks().count() + first.joining.len() - first.draining.len();
         let role = self.state.next_role(epoch.replica, false);
-        // A worker drops the frames of every epoch that is older than the newest which it knows.
-        let knows_later_epoch =
-            |member: &Member| self.pool.detector().latest(&member.name).is_some_and(|it| it.epoch > epoch.number);
         if first.draining.contains(&epoch.leader()) {
             Some("the leader is leaving")
         } else if epoch.members.len().min(staying) < 2 {
@@ -88,8 +85,6 @@ impl<'a> Resizer<'a> {
             Some(MIGRATION_IS_PAUSED)
         } else if self.report_of(epoch.member(epoch.leader())).is_some_and(|report| report.is_memory_full) {
             Some("memory is full")
-        } else if first.joining.iter().any(knows_later_epoch) {
-            Some("a worker comes from a later epoch of another replica")
         } else {
             None
         }

@@ -36,6 +36,7 @@ pub(crate) struct Merit {
 }
 
 /// One replica's choice of workers at one moment.
+#[derive(Clone, Copy)]
 pub(crate) struct Roster<'a> {
     pool: &'a WorkerPool,
     state: &'a ControlState,
@@ -89,7 +90,8 @@ impl<'a> Roster<'a> {
             let heard = self.pool.detector().responsive(self.now);
             self.fill_from_one_zone(&Vec::from_iter(heard.filter(|heartbeat| is_eligible(&heartbeat.member))))
         };
-        let well = at_least(Fitness::Well);
+        // One that is only somewhat slow is still better than none.
+        let well = std::cmp::max_by_key(at_least(Fitness::Lagging), at_least(Fitness::Well), Vec::len);
         let able = at_least(Fitness::Slow);
         if able.is_empty() || (!self.is_covered() && !self.can_hold(able.len())) {
             at_least(Fitness::Unfit)
@@ -98,6 +100,35 @@ impl<'a> Roster<'a> {
         } else {
             well
         }
+    }
+
+    /// The idle workers that could take the places of `lost` members, beside the survivors: well ones of their build, and
+    /// from their zones if another replica has to outlast those. There may be more than are needed.
+    pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
+        let (detector, replica) = (self.pool.detector(), self.state.replica(self.pool.replica()));
+        let is_survivor = |it: &&Heartbeat| self.members().contains(&it.member) && !lost.contains(&it.member);
+        let survivors = Vec::from_iter(detector.known().filter(is_survivor));
+        let own_zones = zones(self.members());
+        // One that was left out while it was frozen takes any repair for one that it has survived, until it has been told.
+        let knows_that_it_is_idle = |worker: &Heartbeat| {
+            replica
+                .epoch
+                .as_ref()
+                .is_none_or(|it| worker.epoch != it.number || worker.term.number >= it.term.members_since)
+        };
+        let is_eligible = |worker @ Heartbeat { member, .. }: &&Heartbeat| {
+            !self.members().contains(member)
+                && !self.state.orders().retired.contains(&member.name)
+                && detector.verdict(&member.name).is_none()
+                && self.pool.fitness(member, self.now) >= Fitness::Lagging
+                && survivors.first().is_some_and(|survivor| survivor.build == worker.build)
+                && (self.target.replicas == 1 || member.zone.as_deref().is_none_or(|zone| own_zones.contains(zone)))
+                && knows_that_it_is_idle(worker)
+        };
+        let idle = detector.responsive(self.now).filter(is_eligible);
+        let mut chosen = self.fill(survivors.iter().copied().chain(idle));
+        chosen.retain(|member| !self.members().contains(member));
+        chosen
     }
 
     /// Whether so many workers could hold the graph, and still take inserts.
@@ -241,7 +272,7 @@ impl<'a> Roster<'a> {
 
         // A stand-in that a repair has made the leader keeps its place, since it could leave only with a new epoch.
         let epoch = self.state.replica(self.pool.replica()).epoch.as_ref();
-        let leader = epoch.filter(|epoch| epoch.leader() > 0).map(|epoch| epoch.member(epoch.leader()));
+        let leader = epoch.filter(|epoch| epoch.term.last_repair > 0).map(|epoch| epoch.member(epoch.leader()));
         if let Some(leader) = stand_ins.extract_if(.., |member| Some(*member) == leader).next() {
             if chosen.len() >= self.wanted()
                 && let Some(idle) = chosen.iter().rposition(|member| !at_work.contains(&*member.name))

@@ -11,7 +11,7 @@ use tidewater_protocol::control::{ControlState, Need, ReplicaState, WorkerStatus
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::messages::{Heartbeat, Trouble};
 use tidewater_protocol::results::PIN_LEASE;
-use tidewater_protocol::sickness::{FAILED, Sickness};
+use tidewater_protocol::sickness::{FAILED, Sickness, THROUGH_PEER};
 
 use crate::diagnosis::{Diagnoses, Excuses, Report};
 use crate::failure_detector::{FailureDetector, Verdict};
@@ -26,6 +26,8 @@ pub(crate) enum Fitness {
     Unfit,
     /// It can do everything, given time.
     Slow,
+    /// It is only somewhat slow.
+    Lagging,
     Well,
 }
 
@@ -147,6 +149,7 @@ impl WorkerPool {
         match self.sickness(member) {
             _ if self.quarantine.holds(&member.name, now) => Fitness::Unfit,
             None => Fitness::Well,
+            Some(_) if self.diagnoses.is_only_lagging(&member.name) => Fitness::Lagging,
             Some(sickness) if sickness.is_slowness() => Fitness::Slow,
             Some(_) => Fitness::Unfit,
         }
@@ -155,6 +158,18 @@ impl WorkerPool {
     /// Whether it failed its last check of the store, as all workers may have, in which case none is sick.
     pub(crate) fn lacks_store(&self, member: &Member) -> bool {
         self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
+    }
+
+    /// Whether another replica serves readers and saves checkpoints, so that the cluster can do without this one's.
+    pub(crate) fn does_another_save(&self, state: &ControlState) -> bool {
+        let can_save = |member: &Member| {
+            let checks = self.detector.latest(&member.name).map(|heartbeat| heartbeat.checks);
+            checks.is_some_and(|checks| !checks.has_store_failed() || checks.store == Some(THROUGH_PEER))
+        };
+        state.replica_numbers().filter(|&other| other != self.replica && state.is_in_step(other)).any(|other| {
+            let other = state.replica(other);
+            !other.is_shadow() && other.members().iter().all(can_save)
+        })
     }
 
     /// Whether every member has taken up the present epoch, and has the store and the logs to recover from.
@@ -187,12 +202,14 @@ impl WorkerPool {
         need.percent_of(limit.unwrap_or(u64::MAX)) <= 100 * count as u64
     }
 
-    /// The members that have given up the present epoch.
+    /// The members that have given up the present epoch. One that has kept its graph goes on after the next repair.
     pub(crate) fn troubles<'a>(&'a self, replica: &'a ReplicaState) -> impl Iterator<Item = (&'a Member, &'a Trouble)> {
         replica.members().iter().filter_map(|member| {
             let heartbeat = self.detector.latest(&member.name)?;
             let is_current = heartbeat.member == *member && heartbeat.epoch == replica.epoch_number();
-            Some((member, heartbeat.trouble.as_ref().filter(|_| is_current)?))
+            let is_repaired =
+                heartbeat.term.can_refill && heartbeat.term.number < replica.epoch.as_ref()?.term.last_repair;
+            Some((member, heartbeat.trouble.as_ref().filter(|_| is_current && !is_repaired)?))
         })
     }
 

@@ -48,7 +48,7 @@ pub struct Epoch {
     pub is_shadow: bool,
     /// Whether the epoch that it ends could have gone on. Such a claim cannot end the last replica in step.
     pub is_voluntary: bool,
-    /// Whether it is to be repaired in place when workers are lost. Only a lone replica's epochs are.
+    /// Whether it is to be repaired in place when workers are lost.
     pub is_repairable: bool,
     /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart if its number is ever used again.
     pub nonce: u64,
@@ -76,9 +76,20 @@ impl Epoch {
         self.term.vacant.iter().zip(0..).take_while(|&(&vacant, rank)| vacant == rank).count()
     }
 
-    /// Whether its workers prepare for a repair. A lone survivor could take no other worker in, so it takes three.
+    /// Whether its workers prepare for a repair. That takes a survivor.
+    pub fn can_refill(&self) -> bool {
+        self.is_repairable && self.members.len() > 1
+    }
+
+    /// The same on the core `paged`, which repairs only a lone replica, and takes no stand-ins. A lone survivor could
+    /// take no other worker in, so it takes three.
     pub fn keeps_pieces(&self) -> bool {
-        self.is_repairable && self.members.len() > 2
+        self.is_repairable && self.replicas == 1 && self.members.len() > 2
+    }
+
+    /// Who keeps what a worker has changed since its last saved delta, for a refill.
+    pub fn tail_holder(&self, owner: Rank) -> Option<Rank> {
+        self.backup(owner)
     }
 
     /// Who holds the pieces of a worker's partition: workers that are not draining, and as unlikely to be lost with it

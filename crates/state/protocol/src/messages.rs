@@ -142,6 +142,9 @@ pub struct TermReport {
     pub is_memory_full: bool,
     /// How many workers could have been rebuilt from pieces then. It is 0 while the worker could not undo.
     pub protected_workers: u64,
+    /// Whether its core takes stand-ins in a repair, and repairs one of several replicas. It stays set after the worker
+    /// has given up only if that has kept its graph, and is waiting for a repair.
+    pub can_refill: bool,
 }
 
 impl Heartbeat {

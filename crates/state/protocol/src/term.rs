@@ -1,7 +1,8 @@
 //! The terms of an epoch. Its workers and its homes change from one term to the next, and nothing is loaded again.
 //!
 //! Ranks never shift, since every mirror and every directory entry names one. A worker that leaves makes its rank
-//! *vacant*, and the next worker to join takes that, unless it is below the leader's.
+//! *vacant*, and the next worker to join takes that, unless it is below the leader's. In a repair a stand-in may take a
+//! lost worker's rank at once, and *refills* it.
 
 use std::collections::BTreeMap;
 
@@ -55,7 +56,8 @@ pub struct Amendment {
     pub epoch: u64,
     /// The number of the new term.
     pub term: u64,
-    /// The workers that join, with nothing. They take the vacant ranks above the leader's, and then new ones.
+    /// The workers that join, with nothing. They take the vacant ranks above the leader's, and then new ones. In a
+    /// repair they take the first of the `vacated` ranks instead, in that order.
     pub joining: Vec<Member>,
     /// The ranks that begin to drain.
     pub draining: Vec<Rank>,
@@ -65,8 +67,8 @@ pub struct Amendment {
     pub moves: Vec<BucketRun>,
     /// The new [`Term::resizing`].
     pub resizing: Option<String>,
-    /// Whether the old term ends at once, wherever its workers are. They undo what not all of them have staged, and
-    /// adopt the vacated ranks' vertices from their pieces.
+    /// Whether the old term ends at once, wherever its workers are. A vacated rank's vertices go to its stand-in, or
+    /// else to the survivors.
     pub is_repair: bool,
 }
 
@@ -77,29 +79,40 @@ impl Amendment {
         Self { epoch: epoch.number, term: epoch.term.number + 1, resizing, ..Self::default() }
     }
 
-    /// One that repairs the loss of these ranks. A bucket that has lost a holder has the other as its home, and gets a
-    /// new backup. `None` if some bucket has lost both, or the survivors could not make a term.
+    /// One that repairs the loss of these ranks, of which the `stand_ins` refill the first, with their buckets. A bucket
+    /// that has lost a holder for good has the other as its home, and gets a new backup. `None` if some bucket has no
+    /// holder that survives, or the workers could not make a term.
     ///
     /// ```
     /// use tidewater_protocol::epoch::Epoch;
     /// use tidewater_protocol::term::Amendment;
     ///
     /// let epoch = Epoch::on_machines("aabb".chars());
-    /// let repaired = Amendment::repair(&epoch, vec![0, 1], "a is lost").unwrap().apply_to(&epoch).unwrap();
+    /// let repaired = Amendment::repair(&epoch, vec![0, 1], vec![], "a is lost").unwrap().apply_to(&epoch).unwrap();
     /// assert_eq!((repaired.leader(), repaired.holders(0).home, repaired.holders(0).backup), (2, 2, Some(3)));
-    /// assert_eq!(Amendment::repair(&epoch, vec![0, 2], "a home and its backup are lost"), None);
+    /// assert_eq!(Amendment::repair(&epoch, vec![0, 2], vec![], "a home and its backup are lost"), None);
+    ///
+    /// let spares = Epoch::on_machines("cc".chars()).members;
+    /// let refilled = Amendment::repair(&epoch, vec![0, 1], spares, "a is lost").unwrap().apply_to(&epoch).unwrap();
+    /// assert_eq!((&*refilled.member(0).machine, refilled.buckets()), ("c", epoch.buckets()));
     /// ```
-    pub fn repair(epoch: &Epoch, lost: Vec<Rank>, reason: &str) -> Option<Self> {
-        let mut repair = Self { vacated: lost, resizing: Some(reason.into()), is_repair: true, ..Self::after(epoch) };
-        let survivors = repair.apply_unchecked(epoch)?;
-        let backups = BTreeMap::from_iter(survivors.ranks().map(|home| (home, survivors.backup(home))));
+    pub fn repair(epoch: &Epoch, lost: Vec<Rank>, stand_ins: Vec<Member>, reason: &str) -> Option<Self> {
+        let resizing = Some(reason.into());
+        let mut repair = Self { vacated: lost, joining: stand_ins, resizing, is_repair: true, ..Self::after(epoch) };
+        let repaired = repair.apply_unchecked(epoch)?;
+        let backups = BTreeMap::from_iter(repaired.ranks().map(|home| (home, repaired.backup(home))));
         for BucketRun { buckets, holders } in epoch.buckets().runs() {
-            if !holders.ranks().all(|rank| survivors.has_rank(rank)) {
-                let home = holders.ranks().find(|&rank| survivors.has_rank(rank))?;
+            let home = holders.ranks().find(|rank| !repair.vacated.contains(rank))?;
+            if !holders.ranks().all(|rank| repaired.has_rank(rank)) {
                 repair.moves.push(BucketRun { buckets, holders: Holders { home, backup: backups[&home] } });
             }
         }
         repair.apply_to(epoch).map(|_| repair)
+    }
+
+    /// The lost ranks that stand-ins take, in the order of `joining`.
+    pub fn refilled(&self) -> &[Rank] {
+        if self.is_repair { &self.vacated[..self.joining.len().min(self.vacated.len())] } else { &[] }
     }
 
     /// The epoch in its next term. `None` if this amendment is not for that term, or breaks a rule.
@@ -124,23 +137,27 @@ impl Amendment {
     fn apply_unchecked(&self, epoch: &Epoch) -> Option<Epoch> {
         let is_allowed = self.epoch == epoch.number
             && self.term == epoch.term.number + 1
-            && (self.joining.is_empty() || self.vacated.is_empty())
+            && (self.joining.is_empty() || self.vacated.is_empty() || self.is_repair)
             && self.draining.iter().all(|&rank| rank != epoch.leader() && epoch.has_rank(rank))
             && self
                 .vacated
                 .iter()
                 .all(|&rank| if self.is_repair { epoch.has_rank(rank) } else { epoch.is_draining(rank) })
-            && (!self.is_repair || (epoch.keeps_pieces() && self.joining.is_empty()));
+            && (!self.is_repair || (epoch.can_refill() && self.joining.len() <= self.vacated.len()));
         if !is_allowed {
             return None;
         }
         let stays = |rank: Rank| epoch.has_rank(rank) && !self.vacated.contains(&rank);
-        let mut joining = self.joining.iter();
+        let stand_ins = BTreeMap::from_iter(self.refilled().iter().zip(&self.joining));
+        let mut joining = self.joining.iter().skip(self.refilled().len());
         let mut by_rank = vec![None; epoch.leader()];
-        by_rank.extend(
-            (epoch.leader()..epoch.rank_count())
-                .map(|rank| if stays(rank) { Some(epoch.member(rank)) } else { joining.next() }),
-        );
+        by_rank.extend((epoch.leader()..epoch.rank_count()).map(|rank| {
+            if stays(rank) {
+                Some(epoch.member(rank))
+            } else {
+                stand_ins.get(&rank).copied().or_else(|| joining.next())
+            }
+        }));
         by_rank.extend(joining.map(Some));
 
         let drains = |&rank: &Rank| stays(rank) && (epoch.is_draining(rank) || self.draining.contains(&rank));
@@ -201,6 +218,22 @@ mod tests {
         let epoch = amend(&epoch, |it| it.joining = Epoch::on_machines("de".chars()).members).unwrap();
         assert_eq!(String::from_iter(epoch.ranks().map(|rank| &*epoch.member(rank).machine)), "adce");
         assert_eq!((epoch.term.members_since, epoch.is_draining(1)), (4, false));
+    }
+
+    #[test]
+    fn stand_ins_take_the_ranks_that_are_named_first_and_the_survivors_share_the_rest() {
+        let machines = |epoch: &Epoch| String::from_iter(epoch.ranks().map(|rank| &*epoch.member(rank).machine));
+        let repair = |epoch: &Epoch, lost: &[Rank], stand_ins: &str| {
+            Amendment::repair(epoch, lost.to_vec(), Epoch::on_machines(stand_ins.chars()).members, "")?.apply_to(epoch)
+        };
+        let first = Epoch::on_machines("abcdef".chars());
+        let shared = repair(&first, &[1], "").unwrap();
+        let mixed = repair(&shared, &[5, 3], "S").unwrap();
+        assert_eq!((&*machines(&mixed), &mixed.term.vacant[..]), ("aceS", &[1, 3][..]));
+        assert!(mixed.buckets().runs().iter().any(|run| run.holders.home == 5));
+        assert_eq!(repair(&first, &[1], "ST"), None);
+        assert_eq!(repair(&first, &[1, 2], "ST"), None, "no survivor has the results of rank 1");
+        assert_eq!(repair(&Epoch::on_machines("ab".chars()), &[0], "S").as_ref().map(machines).unwrap(), "Sb");
     }
 
     #[test]

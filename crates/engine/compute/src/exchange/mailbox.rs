@@ -22,7 +22,8 @@ pub struct Mailbox(Watched<State>);
 
 #[derive(Debug, Default)]
 struct State {
-    /// The hop being collected. Frames of earlier ones, and so of all earlier terms and epochs, are dropped.
+    /// The hop being collected. Frames of its epoch's earlier ones are dropped. An older epoch may be another replica's,
+    /// which this worker is about to join, so its first frames wait until the next hop is collected.
     current: Hop,
     awaited_frames: usize,
     frames: BTreeMap<Hop, BTreeMap<Rank, Bytes>>,
@@ -90,7 +91,7 @@ impl Mailbox {
             // As a term begins, a peer may still be waiting for one of the last frames of the term before.
             let term = if hop.number > HOPS_BEHIND_MAX { hop.term } else { 0 };
             let oldest = Hop { term, number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop };
-            state.kept.retain(|&((sent, _), _)| sent >= oldest);
+            state.kept.retain(|&((sent, _), _)| (oldest..=hop).contains(&sent));
         });
         let take_all = |state: &mut State| {
             state.awaited_frames = 0;
@@ -117,7 +118,7 @@ impl State {
     /// Returns whether the frame completes the current hop.
     fn file(&mut self, hop: Hop, from: Rank, frame: Bytes) -> bool {
         let reached = if hop.is_in_term_of(self.current) { self.current.number } else { 0 };
-        if hop < self.current || hop.number > reached + HOPS_AHEAD_MAX {
+        if (hop.epoch == self.current.epoch && hop < self.current) || hop.number > reached + HOPS_AHEAD_MAX {
             return false;
         }
         let frames = self.frames.entry(hop).or_default();

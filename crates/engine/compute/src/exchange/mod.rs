@@ -337,7 +337,10 @@ impl Peers {
                 continue;
             }
             match self.probe(peer).await {
-                Some(sent) => (unanswered, in_transit) = (0, in_transit + usize::from(sent >= self.hop)),
+                Some(sent) => {
+                    (unanswered, in_transit) =
+                        (0, in_transit + usize::from(sent.epoch == self.hop.epoch && sent >= self.hop))
+                }
                 None if unanswered < UNANSWERED_PROBES_MAX => unanswered += 1,
                 None if self.is_cut_off(peer).await => return EpochError::CutOff,
                 None => return EpochError::Silent(peer),

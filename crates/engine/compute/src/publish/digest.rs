@@ -50,6 +50,15 @@ impl RunningDigest {
         *self = Self { sum: self.sum, ..Self::new(epoch, self.rank) };
     }
 
+    pub(super) fn is_kept(&self) -> bool {
+        self.homes.is_some()
+    }
+
+    /// The same worker's share of no results.
+    pub(super) fn emptied(&self) -> Self {
+        Self { sum: 0, ..self.clone() }
+    }
+
     /// Takes over the shares of workers that leave.
     pub(super) fn add(&mut self, shares: u64) {
         self.sum = self.sum.wrapping_add(shares);

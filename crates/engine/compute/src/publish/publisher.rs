@@ -102,9 +102,14 @@ impl Publisher {
 
     /// Goes by the term that `peers` have just begun, and sends the results of buckets that change hands. Readers keep
     /// the old term's table until a superstep of the new one is complete.
-    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+    ///
+    /// The workers of the `emptied` ranks are stand-ins, which have nothing. Each gets its buckets from their other holders.
+    pub fn hand_over(&mut self, peers: &Peers, emptied: &[Rank], outbox: &mut Outbox) {
+        if emptied.contains(&self.rank) {
+            self.clear();
+        }
         self.backups = peers.epoch().backups();
-        self.table.hand_over(peers.epoch(), self.rank, outbox);
+        self.table.hand_over(peers.epoch(), self.rank, emptied, outbox);
     }
 
     /// Takes in what [`Publisher::hand_over`] sent.
@@ -213,7 +218,7 @@ impl Publisher {
         let replaced = self.completed.as_ref().filter(|completed| completed.summary.stamp.cutoff == cutoff)?;
         // The share of a worker that has been lost since would be missing from the sum.
         let [before, now] = [&replaced.table, &staged.table].map(|table| &table.layout().epoch);
-        if before.ranks().any(|rank| !now.has_rank(rank)) {
+        if now.term.last_repair > before.term.number || before.ranks().any(|rank| !now.has_rank(rank)) {
             return None;
         }
         let digests = share_of_digests(&replaced.table, self.rank);
@@ -284,11 +289,15 @@ impl Publisher {
 #[cfg(test)]
 mod tests {
     use tidewater_model::Change;
+    use tidewater_programs::{Column, Meaning, row};
+    use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::results::Stamp;
     use tidewater_protocol::settings::Settings;
+    use tidewater_protocol::term::Amendment;
 
     use super::*;
     use crate::exchange::in_memory;
+    use crate::rounds::RankChange;
     use crate::shard::Shard;
 
     /// Applies a change, and stages a superstep that claims to have so many vertices.
@@ -321,6 +330,56 @@ mod tests {
             Ok(seen.iter().map(|published| published.get(7).is_some()).collect::<Vec<_>>())
         });
         assert_eq!(outcome.unwrap(), [[true, false]; 2]);
+    }
+
+    /// Four workers of one of two replicas stage some rows and a ranking. Returns each one's digests of its table and its share of
+    /// the running digest, before a repair of these ranks and after it.
+    fn around_a_repair(emptied: &'static [Rank]) -> Vec<[(Digests, u64); 2]> {
+        let outcome = in_memory(4, Settings::default(), async move |mut peers| {
+            let epoch = Arc::new(Epoch { replicas: 2, ..Epoch::clone(peers.epoch()) });
+            peers.begin_term(&Arc::new(Amendment::after(&epoch).apply_to(&epoch).unwrap()));
+            let columns = vec![Column::new("level", Meaning::Number, 1)];
+            let schemas = vec![Schema { name: "levels".into(), rounds: 1, columns, group_columns: Vec::new() }];
+            let mut publisher = Publisher::new(&peers, schemas.clone(), &Arc::default());
+            let (mut owners, mut rows, key) = (SendBuffers::default(), SendBuffers::default(), peers.rank() as u64);
+            for id in key * 100..key * 100 + 100 {
+                let home = peers.epoch().homes().of(id);
+                owners.write(home, &(id, true));
+                rows.to(home).extend(id.to_le_bytes().into_iter().chain([id as u8 % 7]));
+            }
+            let ranks = vec![RankChange { key, old_rank: 0, new_rank: 5 + key, summary: row([key]) }];
+            let inbox = peers.exchange(publisher.address(vec![owners], vec![Publication { rows, ranks }])).await?;
+            let staged = publisher.stage(&Arc::default(), &inbox)?;
+            let digests = |it: &Publisher| (share_of_digests(&it.table, it.rank), it.table.digest());
+            let before = digests(&publisher);
+
+            // The second repair overtakes the first.
+            for _ in 0..2 {
+                let epoch = Arc::clone(peers.epoch());
+                let stand_ins = emptied.iter().map(|&rank| epoch.member(rank).clone()).collect();
+                let repair = Amendment::repair(&epoch, emptied.to_vec(), stand_ins, "").unwrap();
+                peers.begin_term(&Arc::new(repair.apply_to(&epoch).unwrap()));
+                match emptied.contains(&peers.rank()) {
+                    true if epoch.term.is_repair() => {}
+                    true => publisher = Publisher::new(&peers, schemas.clone(), &Arc::default()),
+                    false => publisher.go_back_to(&staged),
+                }
+                let mut outbox = Outbox::default();
+                publisher.hand_over(&peers, emptied, &mut outbox);
+                publisher.take_over(&peers.exchange(outbox).await?)?;
+            }
+            Ok([before, digests(&publisher)])
+        });
+        outcome.unwrap()
+    }
+
+    #[test]
+    fn a_stand_in_gets_the_results_and_the_share_of_the_digest_that_were_lost() {
+        for emptied in [&[0][..], &[1], &[2], &[3], &[1, 3]] {
+            for [before, after] in around_a_repair(emptied) {
+                assert!(before == after && before.1 != 0, "{emptied:?}: {before:?} became {after:?}");
+            }
+        }
     }
 
     #[test]

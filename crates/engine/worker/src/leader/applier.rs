@@ -123,23 +123,24 @@ impl LogApplier {
         read_ahead_bytes_max: u64,
     ) -> Self {
         let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
+        let declared = control.inherited_by(epoch);
         let inherited = Stretch {
-            until: control.declared().cutoff,
-            checksum: control.declared().log_checksum,
+            until: declared.cutoff,
+            checksum: declared.log_checksum,
             ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
         };
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             inherited,
-            inherited_record_id: control.declared().record_id,
+            inherited_record_id: declared.record_id,
             awaited: inherited,
             log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             conditions: SentConditions::after(sequencer.position()),
             sequencer,
-            taken: LogRange::empty(control.declared().cutoff),
+            taken: LogRange::empty(declared.cutoff),
             phase: Phase::Idle,
             portions: Portions::default(),
             began: Duration::ZERO,
@@ -305,7 +306,9 @@ impl LogApplier {
     pub(super) async fn share_cutoff(&mut self, cutoffs: &mut SharedCutoffs) -> Result<(), EpochError> {
         if let (None, Some(last)) = (&self.full_run, self.backlog.back()) {
             let wanted = self.backlog[self.records_within(self.portion()) - 1].position;
-            let (position, now) = (self.sequencer.position(), self.host.runtime.now());
+            // A repair may have undone a superstep that had been declared.
+            let position = self.sequencer.position().max(self.inherited.until.saturating_sub(1));
+            let now = self.host.runtime.now();
             self.cutoff = Some(cutoffs.next(position, wanted, last.position, now).await?);
             self.trim_backlog();
         }

@@ -59,7 +59,8 @@ impl Leader {
     /// Reads the log up to the superstep that the workers have gone back to, whose records had this checksum.
     pub(crate) async fn resume(&mut self, stable: &Published, log_checksum: u64) -> Result<(), EpochError> {
         self.pass_over(stable.summary.stamp.cutoff, log_checksum).await?;
-        self.scheduler.resume(&stable.summary, stable.proof().term);
+        self.control.read(|state| self.scheduler.resume(&stable.summary, stable.proof().term, state));
+        self.cutoffs.iter_mut().for_each(|cutoffs| _ = cutoffs.note_cutoff(stable.summary.stamp.cutoff));
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_model::Superstep;
 use tidewater_protocol::control::{ControlState, Declaration, Numbering, Turns};
 use tidewater_protocol::epoch::Epoch;
-use tidewater_protocol::results::{PinId, PinMoment, Summary};
+use tidewater_protocol::results::{PinId, PinMoment, Stamp, Summary};
 use tidewater_protocol::term::Amendment;
 
 use super::applier::Applied;
@@ -52,9 +52,9 @@ impl Scheduler {
             term: epoch.term.number,
             is_term_new: false,
             replica: epoch.replica,
-            turns: control.turns_of(control.declared().cutoff),
+            turns: control.turns_of(control.inherited_by(epoch).cutoff),
             leap: control.leap_of(epoch.number).filter(|_| control.numbering() == Numbering::Counted).unwrap_or(0),
-            declared: control.declared(),
+            declared: control.inherited_by(epoch),
             previous: None,
             inherited_edges,
             pin_requests: Vec::new(),
@@ -68,9 +68,15 @@ impl Scheduler {
     }
 
     /// Goes on after a repair, from a superstep of an earlier term that every survivor has staged.
-    pub(super) fn resume(&mut self, summary: &Arc<Summary>, term: u64) {
+    pub(super) fn resume(&mut self, summary: &Arc<Summary>, term: u64, control: &ControlState) {
         // Each term since may have used one number that the control log never accepted.
         self.leap = self.declared.superstep.max(summary.stamp.superstep) + (self.term - term);
+        // Among replicas a number goes by its cutoff, so there is none to leap to.
+        let Stamp { superstep, cutoff, .. } = summary.stamp;
+        if control.numbering() != Numbering::Counted && superstep > self.declared.superstep {
+            (self.declared, self.turns) =
+                (Declaration { superstep, cutoff, ..self.declared }, control.turns_of(cutoff));
+        }
         self.previous = Some(Arc::clone(summary));
         self.is_term_new = true;
         self.catch_up = CatchUp::BEGUN;

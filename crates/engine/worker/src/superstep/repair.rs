@@ -126,7 +126,7 @@ impl Driver<'_> {
             return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
         }
         let mut outbox = Outbox::default();
-        self.publisher.hand_over(self.peers, &mut outbox);
+        self.publisher.hand_over(self.peers, &[], &mut outbox);
         self.publisher.take_over(&self.peers.exchange_in_bulk(outbox).await?)?;
         timer.end("results");
 
@@ -203,7 +203,7 @@ mod tests {
         let earlier = moved(&Epoch::on_machines("abcd".chars()), 0..BUCKETS, 2, 3);
         let stable = moved(&earlier, 0..RANKING_BUCKET, 0, 1);
         let logged = moved(&stable, RANKING_BUCKET..BUCKETS, 0, 1);
-        let survivors = Amendment::repair(&logged, vec![2, 3], "lost").unwrap().apply_to(&logged).unwrap();
+        let survivors = Amendment::repair(&logged, vec![2, 3], vec![], "lost").unwrap().apply_to(&logged).unwrap();
         assert!(has_all_results(&survivors, &logged) && !has_all_results(&survivors, &stable));
     }
 }

@@ -72,7 +72,7 @@ impl Driver<'_> {
         let epoch = Arc::clone(peers.epoch());
         let mut outbox = Outbox::default();
         core.hand_over(peers, &mut outbox);
-        publisher.hand_over(peers, &mut outbox);
+        publisher.hand_over(peers, &[], &mut outbox);
         let inbox = peers.exchange(outbox).await?;
         core.take_over(&inbox)?;
         publisher.take_over(&inbox)?;

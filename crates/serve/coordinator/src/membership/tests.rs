@@ -1,5 +1,6 @@
 //! Who is in the next epoch, in scenes played on a made-up clock.
 
+mod refills;
 mod reloads;
 mod trials;
 mod zones;
@@ -511,13 +512,13 @@ fn workers_that_return_one_by_one_are_taken_in_together_but_not_kept_waiting_for
 }
 
 #[test]
-fn only_a_young_recovery_is_started_again_for_a_returning_worker() {
-    for (away, epochs) in [(4, 2), (10, 1)] {
+fn no_recovery_is_started_again_for_a_returning_worker() {
+    for away in [4, 10] {
         let mut scene = Scene::running(3, "abc");
         scene.is_serving = false;
-        assert_eq!([scene.run("ab", away), scene.run("abc", 60)].concat().len(), epochs);
+        assert_eq!([scene.run("ab", away), scene.run("abc", 60)].concat(), ["ab"]);
         scene.is_serving = true;
-        assert_eq!(scene.run("abc", 1).len(), 2 - epochs);
+        assert_eq!(scene.run("abc", 1), ["abc"]);
     }
 }
 

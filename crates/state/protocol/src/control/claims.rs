@@ -42,11 +42,12 @@ pub struct Role {
 impl ControlState {
     /// Whether a replica keeps up with the log, so that it could carry the cluster alone.
     ///
-    /// One of several must have reached a meeting since it began, and since the coordinator last found it late or
-    /// stopped. A lone replica has no meetings, and need only have recovered.
+    /// One of several must have reached a meeting since it began or was repaired, and since the coordinator last found
+    /// it late or stopped. A lone replica has no meetings, and need only have recovered.
     pub fn is_in_step(&self, replica: usize) -> bool {
         let state = self.replica(replica);
-        let keeps_up = if self.replicas.len() > 1 { state.met > state.missed } else { state.has_recovered() };
+        let has_met = state.met > state.missed && !state.is_repairing();
+        let keeps_up = if self.replicas.len() > 1 { has_met } else { state.has_recovered() };
         keeps_up && state.is_running(state.epoch_number()) && state.dispute.is_none()
     }
 

@@ -5,13 +5,14 @@
 //! then on they do not. The next amendment must wait until a superstep of the new term is complete.
 //!
 //! A repair waits for neither: it may follow any term, and from then on no record of an earlier term counts.
+//! One of several replicas is then out of step, until it reaches a meeting after the repair, where it is compared.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
-use super::replica::ReplicaState;
+use super::replica::{Declaration, ReplicaState};
 use super::state::{ControlRecord, ControlState};
 use crate::epoch::{Epoch, Member};
 use crate::messages::Heartbeat;
@@ -51,6 +52,7 @@ impl ReplicaState {
         let is_unled =
             || epoch.term.is_repair() || self.is_joining(&worker.member) || !self.members().contains(&worker.member);
         epoch.number > worker.epoch
+            || (epoch.replica != worker.replica && self.is_joining(&worker.member))
             || (epoch.number == worker.epoch && epoch.term.members_since > worker.term.number && is_unled())
     }
 
@@ -71,6 +73,12 @@ impl ControlState {
         })
     }
 
+    /// The declaration that a leader which starts in this term must reach. After a repair that is its own replica's, which
+    /// then follows the others' cutoffs as any does that is behind.
+    pub fn inherited_by(&self, epoch: &Epoch) -> Declaration {
+        if epoch.term.is_repair() && epoch.replicas > 1 { self.replica(epoch.replica).declared } else { self.declared }
+    }
+
     /// Whether a repair has ended this term of an epoch.
     pub fn has_repaired(&self, epoch: &Epoch) -> bool {
         let newest = self.replica(epoch.replica).epoch.as_ref();
@@ -78,20 +86,25 @@ impl ControlState {
     }
 
     pub(super) fn amend(&mut self, amendment: Amendment) {
-        if amendment.joining.iter().any(|member| self.has_member(&member.name)) {
+        let Some(number) = self.replicas.iter().position(|replica| replica.is_running(amendment.epoch)) else { return };
+        let is_at_work_elsewhere = |member: &Member| {
+            self.replicas.iter().enumerate().any(|(other, it)| other != number && it.has_member(&member.name))
+        };
+        if amendment.joining.iter().any(is_at_work_elsewhere) {
             return;
         }
-        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.is_running(amendment.epoch)) else {
-            return;
-        };
+        let replica = &mut self.replicas[number];
         let is_repair = amendment.is_repair;
         let is_ready = (is_repair || replica.transition.is_none()) && replica.has_recovered();
         let amended = replica.epoch.as_ref().filter(|_| is_ready).and_then(|epoch| amendment.apply_to(epoch));
-        // A worker that is still joining may have no superstep to go back to, so a repair must leave it out.
-        let Some(amended) = amended.filter(|epoch| !epoch.members.iter().any(|member| replica.is_joining(member)))
-        else {
-            return;
+        // A worker that is still joining may have no superstep to go back to, so it is no survivor. A returning worker
+        // may take the place of its former run.
+        let is_sound = |epoch: &Epoch| {
+            let is_new = |member: &Member| epoch.members.iter().filter(|it| it.name == member.name).count() == 1;
+            amendment.joining.iter().all(is_new)
+                && epoch.members.iter().all(|it| !replica.is_joining(it) || amendment.joining.contains(it))
         };
+        let Some(amended) = amended.filter(is_sound) else { return };
         self.worker_statuses.retain(|name, _| amendment.joining.iter().all(|member| member.name != *name));
         let former_members = (!is_repair && !amendment.vacated.is_empty()).then(|| replica.members().to_vec());
         replica.transition = Some(Transition { amendment: amendment.clone(), former_members, is_declared: is_repair });
@@ -120,6 +133,9 @@ impl ControlState {
             (ControlRecord::Declare { .. }, Some(transition)) if is_newest => transition.is_declared = true,
             (ControlRecord::Complete { .. }, Some(Transition { is_declared: true, amendment, .. })) if is_newest => {
                 self.repairs.completed += u64::from(amendment.is_repair);
+                if amendment.is_repair {
+                    replica.missed = replica.missed.max(replica.met);
+                }
                 let is_over = amendment.is_repair || amendment.resizing.is_none();
                 replica.transition = None;
                 self.revision += 1;
@@ -139,7 +155,7 @@ mod tests {
     use tidewater_model::Superstep;
 
     use super::*;
-    use crate::control::{Declaration, EpochEvent};
+    use crate::control::{Arrival, EpochEvent};
 
     fn log(state: &mut ControlState, record: ControlRecord) {
         state.apply(state.position + 1, record);
@@ -194,7 +210,7 @@ mod tests {
         let first = Epoch::on_machines("abcde".chars());
         let repair = |state: &ControlState, lost| {
             let epoch = state.replica(0).epoch.as_ref().unwrap();
-            ControlRecord::Amend(Box::new(Amendment::repair(epoch, lost, "").unwrap()))
+            ControlRecord::Amend(Box::new(Amendment::repair(epoch, lost, vec![], "").unwrap()))
         };
         let complete = |term, superstep| ControlRecord::Complete { epoch: 1, term, superstep };
         for record in [ControlRecord::Claim(Arc::new(first.clone())), declare(0, 1), declare(0, 2), admit(1, "f")] {
@@ -218,6 +234,58 @@ mod tests {
         let told = state.past_amendments().iter().map(|past| (past.term, &past.epoch));
         let told = told.map(|(term, past)| (term, past.worker_count, past.is_ready, past.ready_ms));
         assert_eq!(Vec::from_iter(told), [(1, 6, false, None), (2, 4, true, Some(9)), (3, 3, false, None)]);
+    }
+
+    /// Two replicas that are in step. Each worker is named after its machine.
+    fn two_replicas() -> ControlState {
+        let replica = |(replica, names): (usize, &str)| {
+            let epoch = Epoch {
+                number: replica as u64 + 1,
+                replica,
+                replicas: 2,
+                members: named(names),
+                ..Epoch::on_machines([0])
+            };
+            let declared = Declaration { superstep: 2, ..Declaration::default() };
+            ReplicaState { epoch: Some(Arc::new(epoch)), declared, declarations: 2, met: 5, ..ReplicaState::default() }
+        };
+        ControlState::default().assuming_replicas(["abcd", "wxyz"].into_iter().enumerate().map(replica).collect())
+    }
+
+    fn named(names: &str) -> Vec<Member> {
+        let members = Epoch::on_machines(names.chars()).members.into_iter();
+        members.map(|member| Member { name: member.machine.clone(), ..member }).collect()
+    }
+
+    /// Logs a repair of replica 0, and returns its workers' names.
+    fn refill(state: &mut ControlState, lost: &[Rank], stand_ins: &str) -> String {
+        let repair = Amendment::repair(state.replica(0).epoch.as_ref().unwrap(), lost.to_vec(), named(stand_ins), "");
+        log(state, ControlRecord::Amend(Box::new(repair.unwrap())));
+        state.replica(0).members().iter().map(|member| &*member.name).collect()
+    }
+
+    #[test]
+    fn a_stand_in_is_at_work_nowhere_else_and_is_named_again_until_it_has_completed_a_superstep() {
+        let state = &mut two_replicas();
+        assert_eq!([refill(state, &[1], "w"), refill(state, &[1], "c")], ["abcd", "abcd"]);
+        assert_eq!(refill(state, &[1], "S"), "aScd");
+        assert_eq!(refill(state, &[3], "T"), "aScd", "S has nothing to go back to");
+        assert_eq!(refill(state, &[1, 3], "Sd"), "aScd");
+        assert_eq!(state.replica(0).term_number(), 2);
+    }
+
+    #[test]
+    fn a_refilled_replica_is_in_step_only_once_it_has_reached_a_meeting_since() {
+        let met =
+            |cutoff| ControlRecord::Met { cutoff, arrival: Arrival { replica: 0, epoch: 1, superstep: 2, digest: 0 } };
+        let state = &mut two_replicas();
+        refill(state, &[1], "S");
+        // The first is from the old term's leader.
+        for record in [met(6), ControlRecord::Complete { epoch: 1, term: 1, superstep: 2 }, met(7)] {
+            assert_eq!((state.is_in_step(0), state.is_last_in_step(1)), (false, true), "before {record:?}");
+            log(state, record);
+        }
+        assert!(state.is_in_step(0));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::homes::{BUCKETS, Bucket, Holders, RANKING_BUCKET};
+use tidewater_protocol::homes::{BUCKETS, Bucket, RANKING_BUCKET};
 use tidewater_protocol::results::{Layout, PackedScore};
 
 use super::{Ranking, Table, checked_summary, is_sealed};
@@ -48,17 +48,28 @@ impl Aggregate for LeftShares {
 
 impl Table {
     /// Goes by a new term from now on. A bucket's old home, or its backup if that is lost, sends its results to each new
-    /// holder, and a worker that no longer holds a bucket drops them.
+    /// holder and to any that is `emptied`, and a worker that no longer holds a bucket drops them.
     /// No result changes by this, so the history and the digest note nothing.
-    pub(in crate::publish) fn hand_over(&mut self, epoch: &Arc<Epoch>, rank: Rank, outbox: &mut Outbox) {
+    pub(in crate::publish) fn hand_over(
+        &mut self,
+        epoch: &Arc<Epoch>,
+        rank: Rank,
+        emptied: &[Rank],
+        outbox: &mut Outbox,
+    ) {
         let before = self.layout.epoch.buckets();
         let after = epoch.buckets();
-        let receivers = |bucket: Bucket| new_holders(before.holders(bucket), after.holders(bucket), rank, epoch);
+        let receivers = |bucket: Bucket| {
+            let before = before.holders(bucket);
+            let has_results = move |&holder: &Rank| before.contains(holder) && !emptied.contains(&holder);
+            let is_due = before.ranks().filter(has_results).find(|&holder| epoch.has_rank(holder)) == Some(rank);
+            after.holders(bucket).ranks().filter(move |holder| is_due && !has_results(holder))
+        };
         let homes = epoch.homes();
-        let is_moving =
-            Vec::from_iter((0..BUCKETS).map(|bucket| {
-                before.holders(bucket).contains(rank) && before.holders(bucket) != after.holders(bucket)
-            }));
+        let is_moving = Vec::from_iter((0..BUCKETS).map(|bucket| {
+            let is_dropped = before.holders(bucket).contains(rank) && !after.holders(bucket).contains(rank);
+            is_dropped || receivers(bucket).next().is_some()
+        }));
         let first = if is_moving.contains(&true) { 0 } else { self.index.slot_count() };
         let moving = self.index.slots_from(first).filter(|&slot| is_moving[homes.bucket(self.index.id(slot))]);
 
@@ -113,7 +124,24 @@ impl Table {
             }
         }
         self.digest = digest;
+        if self.layout.epoch.term.is_repair() && self.digest.is_kept() {
+            self.recount_digest();
+        }
         Ok(())
+    }
+
+    /// The lost workers' shares are gone, and no share is that of its worker's present rows, so all are taken anew.
+    fn recount_digest(&mut self) {
+        let mut digest = self.digest.emptied();
+        for (id, record) in self.records(0..self.index.slot_count()) {
+            for (program, field) in self.fields.iter().enumerate() {
+                digest.note_row(program, id, self.zeros(program), &record[field.clone()]);
+            }
+        }
+        for (program, ranking) in self.rankings.iter().enumerate() {
+            ranking.iter().for_each(|group| digest.note_group(program, group.0.1, None, Some(&checked_summary(group))));
+        }
+        self.digest = digest;
     }
 
     /// Sends what a worker that holds no buckets still has, before it leaves the epoch.
@@ -140,10 +168,4 @@ impl Table {
             outbox.post(Channel::Ranks(program), buffers);
         }
     }
-}
-
-/// The workers to which `sender` must send a bucket.
-fn new_holders(before: Holders, after: Holders, sender: Rank, epoch: &Epoch) -> impl Iterator<Item = Rank> {
-    let is_due = before.ranks().find(|&holder| epoch.has_rank(holder)) == Some(sender);
-    after.ranks().filter(move |&holder| is_due && !before.contains(holder))
 }

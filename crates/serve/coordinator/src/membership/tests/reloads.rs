@@ -46,7 +46,7 @@ fn a_long_recovery_is_begun_again_for_a_returning_worker_only_if_something_holds
 }
 
 #[test]
-fn a_coordinator_that_takes_over_does_not_take_the_recovery_for_a_young_one() {
+fn a_coordinator_that_takes_over_does_not_begin_a_recovery_again() {
     let mut first = Scene::running(3, "abc");
     first.is_serving = false;
     assert_eq!(first.run("ab", 60), ["ab"]);
@@ -117,31 +117,23 @@ fn survivors_that_may_hold_the_graph_try_after_a_wait_and_too_few_never_do() {
     }
 }
 
-/// Four workers, whose coordinator may repair.
-fn with_repairs(keeps_pieces: bool) -> Scene {
+/// Four workers that keep pieces.
+fn with_pieces() -> Scene {
     let mut scene = Scene::running(4, "abcd");
     scene.membership.repairs = true;
     let mut replicas = scene.state.replicas().to_vec();
-    Arc::make_mut(replicas[0].epoch.as_mut().unwrap()).is_repairable = keeps_pieces;
+    Arc::make_mut(replicas[0].epoch.as_mut().unwrap()).is_repairable = true;
     scene.state = scene.state.assuming_replicas(replicas);
     for name in "abcd".chars() {
         let worker = scene.worker(name);
-        (worker.epoch, worker.term.protected_workers) = (1, if keeps_pieces { 4 } else { 0 });
+        (worker.epoch, worker.term.protected_workers) = (1, 4);
     }
     scene
 }
 
-/// Returns the epoch that goes on without the slow one of four workers.
-fn epoch_after_a_slow_worker(keeps_pieces: bool) -> u64 {
-    let mut scene = with_repairs(keeps_pieces);
-    scene.worker('c').checks.processor = SLOW;
-    assert_eq!(scene.run("abcd", 60), ["abd"]);
-    scene.state.epoch_number()
-}
-
 #[test]
 fn a_repair_for_the_last_worker_to_come_back_tells_that_all_were_silent() {
-    let mut scene = with_repairs(true);
+    let mut scene = with_pieces();
     assert!(scene.run("", 5).is_empty());
     for name in "abc".chars() {
         let heartbeat = scene.worker(name).clone();
@@ -154,21 +146,56 @@ fn a_repair_for_the_last_worker_to_come_back_tells_that_all_were_silent() {
 
 #[test]
 fn a_slow_worker_is_left_out_by_a_repair() {
-    assert_eq!(epoch_after_a_slow_worker(true), 1);
-}
-
-/// Several replicas keep no pieces.
-#[test]
-#[should_panic(expected = "every worker reloads")]
-fn open_bug_one_of_several_replicas_goes_on_without_a_slow_worker() {
-    assert_eq!(epoch_after_a_slow_worker(false), 1, "every worker reloads");
+    let mut scene = with_pieces();
+    scene.worker('c').checks.processor = SLOW;
+    assert_eq!(scene.run("abcd", 60), ["abd"]);
+    assert_eq!(scene.state.epoch_number(), 1);
 }
 
 /// In a trial of 20 ms of work, such a worker waits for 60 ms.
 #[test]
-#[should_panic(expected = "it is kept")]
-fn open_bug_a_worker_with_a_quarter_of_a_processor_is_left_out() {
+fn a_worker_with_a_quarter_of_a_processor_is_left_out() {
     let mut scene = Scene::running(3, "abcS");
     scene.worker('c').checks.processor = Some(Duration::from_millis(60));
     assert_eq!(scene.run("abcS", 600), ["Sab"], "it is kept");
+}
+
+#[test]
+fn a_worker_that_is_only_somewhat_slow_stays_for_a_minute_and_until_another_can_take_its_place() {
+    for (names, seconds) in [("abcS", 55), ("abc", 600)] {
+        let mut scene = Scene::running(3, names);
+        scene.worker('c').checks.processor = Some(Duration::from_millis(60));
+        assert!(scene.run(names, seconds).is_empty());
+        assert_eq!(scene.run("abcS", 10), ["Sab"]);
+    }
+}
+
+#[test]
+fn nobody_is_replaced_on_a_busy_machine_that_keeps_every_worker_waiting_now_and_then() {
+    for (seed, busiest_ms) in [(1, 80), (2, 65), (3, 55)] {
+        let mut scene = Scene::running(4, "abcdS");
+        for second in 0..3600 {
+            for name in "abcd".chars() {
+                let draw = tidewater_model::hash::mix_all([seed, second, name.into()]);
+                // One works harder than the others, and is kept waiting two times in three.
+                let waits = draw % 6 < if name == 'a' { 4 } else { 1 };
+                scene.worker(name).checks.processor =
+                    if waits { Some(Duration::from_millis(busiest_ms - 1)) } else { QUICK };
+            }
+            assert!(scene.run("abcdS", 1).is_empty(), "after {second} s");
+        }
+    }
+}
+
+#[test]
+fn a_lag_that_goes_with_the_work_and_not_the_worker_changes_hands_ever_more_seldom() {
+    let (mut scene, mut changes) = (Scene::running(3, "abcS"), [0; 4]);
+    for second in 0..4 * 3600 {
+        for name in "cS".chars() {
+            let is_at_work = scene.state.members().any(|member| member.name.starts_with(name));
+            scene.worker(name).checks.processor = if is_at_work { Some(Duration::from_millis(60)) } else { QUICK };
+        }
+        changes[second / 3600] += scene.run("abcS", 1).len();
+    }
+    assert!(changes[0] <= 10 && changes[3] <= 2, "{changes:?}");
 }
