@@ -186,7 +186,9 @@ impl<'a> GarbageCollector<'a> {
         // If another coordinator has written a revision, it has counted some of that time.
         let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention().revision());
         let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));
-        if let Some(next) = state.retention().after(passed, point, margin) {
+        // An update's wait begins with the delta that holds it, so it does not add to the wait for the next base.
+        let saved = state.replicas().iter().filter(|it| it.holds_log()).map(|it| it.saved_cutoff().unwrap_or(0)).min();
+        if let Some(next) = state.retention().after(passed, saved.unwrap_or(0), margin) {
             self.control.propose(&ControlRecord::Retention(next)).await?;
         }
         let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));

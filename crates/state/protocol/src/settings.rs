@@ -24,8 +24,8 @@ pub struct Settings {
     pub route: Route,
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log.
     pub checkpoint_interval: Duration,
-    /// If set, the log is trimmed behind the oldest kept checkpoint, once that is this old. The checkpoints then hold
-    /// the only copy of acknowledged updates, so they are read back as they are written.
+    /// If set, an update leaves the log this long after a checkpoint has come to hold it, once every kept one does. They
+    /// then hold the only copy of acknowledged updates, so they are read back as they are written.
     pub trim_after: Option<Duration>,
     /// What writers may make the leader remember.
     pub source_budgets: SourceBudgets,
@@ -91,7 +91,7 @@ pub struct Limits {
     pub journal_bytes_min: usize,
     /// A base is stored in parts of this size.
     pub base_part_bytes: usize,
-    /// The most deltas that follow one base.
+    /// The most deltas that follow a small base. A large one may have up to six times as many.
     pub deltas_max: u64,
     /// The control log gets a snapshot after this many records.
     pub snapshot_records: u64,

@@ -1,5 +1,8 @@
 //! When to call for a barrier, and when a checkpoint is whole. The leader decides, from an aggregate in every
 //! superstep.
+//!
+//! A base is written once the deltas would cost a load about as much as the last base does: to replay, or to fetch. For a
+//! large graph that is about hourly. `journal/small-store.md` has the figures.
 
 use std::time::Duration;
 
@@ -11,6 +14,11 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
 
 use super::checkpointer::SaveProgress;
+
+/// To fetch `deltas_max` deltas takes about as long as to fetch so much of a base.
+const BASE_BYTES_PER_DELTAS_MAX: u64 = 16 << 20;
+/// However large a base is, it has at most this many times `deltas_max`, since every object is listed from time to time.
+const DELTAS_FACTOR_MAX: u64 = 6;
 
 /// The end of a superstep at which every worker saves its state.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,17 +47,23 @@ pub(crate) struct Commit {
     head: u64,
     cutoff: Position,
     base_parts: u64,
+    /// The cutoff of the barrier before the base's.
+    cutoff_before_base: Position,
 }
 
 impl Commit {
-    /// Logs the checkpoint and, once for each base, the count by which others can tell that the store still has all of it.
+    /// Logs the checkpoint. Once for each base it logs the count by which others can tell that the store still has all of
+    /// it, and lets go of what is not needed behind it.
     pub(crate) async fn log(self, control: Control) -> Result<(), ControlError> {
-        let Self { epoch, term, base, head, cutoff, base_parts } = self;
+        let Self { epoch, term, base, head, cutoff, base_parts, cutoff_before_base } = self;
         control.propose(&ControlRecord::Checkpoint { epoch, term, base, head, cutoff }).await?;
-        match control.read(|state| state.due_base_parts(epoch, base, base_parts)) {
-            Some(record) => control.propose(&record).await,
-            None => Ok(()),
+        if let Some(record) = control.read(|state| state.due_base_parts(epoch, base, base_parts)) {
+            control.propose(&record).await?;
         }
+        if control.read(|state| state.replicas().iter().any(|replica| replica.keeps_surplus_behind(epoch, base))) {
+            control.propose(&ControlRecord::Fallback { epoch, base, cutoff: cutoff_before_base }).await?;
+        }
+        Ok(())
     }
 }
 
@@ -61,6 +75,8 @@ pub(crate) struct Planner {
     term: u64,
     interval: Duration,
     deltas_max: u64,
+    /// How many parts all workers' bases have between them, for each `deltas_max` deltas that may follow.
+    parts_per_deltas_max: u64,
     /// The last barrier: its number, its cutoff, and when it was made.
     head: u64,
     head_cutoff: Position,
@@ -70,6 +86,9 @@ pub(crate) struct Planner {
     base: u64,
     saved_base: u64,
     saved_base_parts: u64,
+    /// The cutoffs of the barriers before those two.
+    cutoff_before_base: Position,
+    cutoff_before_saved_base: Position,
     /// The last barrier for which some worker had no delta. No later barrier can be reached from an earlier base.
     last_gap: u64,
     /// The number and cutoff of the last barrier that can be reached from the newest base, without crossing a gap.
@@ -85,11 +104,13 @@ pub(crate) struct Planner {
 impl Planner {
     pub(crate) fn new(epoch: &Epoch) -> Self {
         let head = epoch.term.first_serial();
+        let parts_of_each = BASE_BYTES_PER_DELTAS_MAX.div_ceil(epoch.settings.limits.base_part_bytes as u64);
         Self {
             epoch: epoch.number,
             term: epoch.term.number,
             interval: epoch.settings.checkpoint_interval,
             deltas_max: epoch.settings.limits.deltas_max,
+            parts_per_deltas_max: parts_of_each * epoch.members.len() as u64,
             head,
             head_cutoff: 0,
             head_time: None,
@@ -97,6 +118,8 @@ impl Planner {
             base: 0,
             saved_base: 0,
             saved_base_parts: 0,
+            cutoff_before_base: 0,
+            cutoff_before_saved_base: 0,
             // No journal is kept until the first barrier.
             last_gap: head + 1,
             reach: (0, 0),
@@ -151,13 +174,16 @@ impl Planner {
             return None;
         }
         self.head += 1;
-        (self.head_cutoff, self.head_time, self.has_moves) = (cutoff, Some(now), false);
-        let wants_base =
-            self.last_gap > self.base || self.are_bases_outgrown || self.head - self.base > self.deltas_max;
+        let cutoff_before = std::mem::replace(&mut self.head_cutoff, cutoff);
+        (self.head_time, self.has_moves) = (Some(now), false);
+        let deltas_max =
+            self.deltas_max * (self.saved_base_parts / self.parts_per_deltas_max).clamp(1, DELTAS_FACTOR_MAX);
+        let wants_base = self.last_gap > self.base || self.are_bases_outgrown || self.head - self.base > deltas_max;
         let paced = (wants_base && self.saved_base == self.base).then_some(Urgency::Paced);
         let base = self.is_urgent().then_some(Urgency::Urgent).or(paced);
         if let Some(urgency) = base {
             (self.base, self.is_base_urgent, self.has_import) = (self.head, urgency == Urgency::Urgent, false);
+            self.cutoff_before_base = cutoff_before;
         }
         Some(Barrier { number: self.head, base })
     }
@@ -179,6 +205,7 @@ impl Planner {
         self.are_bases_outgrown = progress.outgrown_bases > 0;
         if progress.unsaved_bases == 0 {
             (self.saved_base, self.saved_base_parts) = (self.base, progress.base_parts);
+            self.cutoff_before_saved_base = self.cutoff_before_base;
         }
         if progress.gaps > 0 {
             self.last_gap = self.head;
@@ -195,7 +222,8 @@ impl Planner {
         };
         (self.is_head_saved && (base, head) != self.committed).then(|| {
             self.committed = (base, head);
-            Commit { epoch: self.epoch, term: self.term, base, head, cutoff, base_parts: self.saved_base_parts }
+            let (base_parts, cutoff_before_base) = (self.saved_base_parts, self.cutoff_before_saved_base);
+            Commit { epoch: self.epoch, term: self.term, base, head, cutoff, base_parts, cutoff_before_base }
         })
     }
 }
@@ -235,6 +263,25 @@ mod tests {
         assert_eq!(superstep(planner, 40, SAVED), (None, Some((1, 20))));
         assert_eq!(superstep(planner, 50, SAVING), (Some(Urgency::Paced), None));
         assert_eq!(superstep(planner, 60, SAVED), (None, Some((5, 60))));
+    }
+
+    #[test]
+    fn a_large_graph_gets_a_base_every_hour_and_a_small_one_every_ten_minutes() {
+        for (mebibytes, minutes) in [(4, 10), (48, 30), (400, 60)] {
+            let (planner, progress) = (&mut planner(), SaveProgress { base_parts: mebibytes / 2, ..SAVED });
+            let mut bases = (3..).step_by(3).filter(|&second| superstep(planner, second, progress).0.is_some());
+            assert_eq!(bases.nth(1).unwrap() / 60, minutes);
+        }
+    }
+
+    #[test]
+    fn a_commit_names_the_cutoff_before_its_own_base_while_the_next_is_on_its_way() {
+        let (planner, outgrown) = (&mut planner(), SaveProgress { outgrown_bases: 1, ..SAVED });
+        let steps = [outgrown, outgrown, SAVING, SAVING, SAVED].into_iter().zip(1..).map(|(progress, step)| {
+            planner.barrier(10 * step, Duration::from_secs(10 * step));
+            planner.observe(progress).map(|commit| (commit.base, commit.cutoff_before_base)).unwrap()
+        });
+        assert_eq!(Vec::from_iter(steps), [(1, 0), (2, 10), (2, 10), (2, 10), (3, 20)]);
     }
 
     #[test]

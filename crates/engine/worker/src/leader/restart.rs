@@ -23,8 +23,8 @@ pub(crate) struct SavedSequencer {
 impl SavedSequencer {
     /// Every worker must have staged the leader's last superstep.
     pub(crate) fn refresh(&mut self, leader: &Leader) {
-        // The log may be trimmed behind a replica's oldest checkpoint, which the second newest is about to become.
-        let at_risk = leader.control.read(|state| Some(state.replica(leader.epoch.replica).checkpoints.get(1)?.cutoff));
+        // The log may be trimmed up to about the newest checkpoint, as soon as the next base is saved.
+        let at_risk = leader.control.read(|state| state.replica(leader.epoch.replica).saved_cutoff());
         if leader.now() >= self.next_save || self.sequencer.as_ref().map(Sequencer::position) < at_risk {
             let sequencer = self.sequencer.insert(leader.sequencer());
             self.next_save = leader.now() + PAUSE_MIN.max(PAUSE_PER_SOURCE * sequencer.sources().count() as u32);
@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn the_saved_sequencer_is_renewed_before_the_log_can_be_trimmed_past_it_however_long_its_pause() {
-        for (saved, position) in [(&[2][..], 0), (&[1, 2], 3)] {
+        for (saved, position) in [(&[][..], 0), (&[2], 3), (&[1, 2], 3)] {
             let outcome = in_memory(1, Settings::default(), async move |peers| {
                 let mut leader = leader(&peers, saved).await?;
                 let mut copy = SavedSequencer { sequencer: Some(leader.sequencer()), next_save: Duration::MAX };

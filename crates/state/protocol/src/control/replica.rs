@@ -12,7 +12,7 @@ use super::terms::Transition;
 use crate::epoch::{Epoch, Member};
 use crate::record_id::RecordId;
 
-/// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
+/// Checkpoints that share a base share its fate, so only the newest of each base is kept, for at most this many bases.
 const CHECKPOINTS_KEPT: usize = 3;
 
 /// Why an epoch has stopped for good.
@@ -270,6 +270,26 @@ impl ReplicaState {
             self.checkpoints.truncate(CHECKPOINTS_KEPT);
         }
     }
+
+    /// Whether this is the newest base, and more is kept behind it than one checkpoint that shares nothing with it.
+    pub fn keeps_surplus_behind(&self, epoch: u64, base: u64) -> bool {
+        let [newest, older, rest @ ..] = &self.checkpoints[..] else { return false };
+        (newest.epoch.number, newest.base) == (epoch, base) && (!rest.is_empty() || !are_independent(older, newest))
+    }
+
+    /// The older checkpoint went on growing while the newest base was being saved. Without those deltas it can stand in
+    /// for any object of the newest, so a third is not needed, nor the log before it.
+    pub(super) fn keep_one_fallback(&mut self, epoch: u64, base: u64, cutoff_before_base: Position) {
+        if self.is_running(epoch) && self.keeps_surplus_behind(epoch, base) {
+            self.checkpoints.truncate(2);
+            if let [newest, older] = &mut self.checkpoints[..]
+                && older.epoch.number == epoch
+                && !are_independent(older, newest)
+            {
+                (older.head, older.cutoff) = (base - 1, cutoff_before_base);
+            }
+        }
+    }
 }
 
 /// Whether two checkpoints share no object. Neighbours share the deltas that were saved while the newer base was on its way.
@@ -304,5 +324,25 @@ mod tests {
         }
         let kept = replica.checkpoints.iter().map(|kept| (kept.base, kept.head));
         assert_eq!(kept.collect::<Vec<_>>(), [(5, 7), (4, 4), (2, 3)]);
+    }
+
+    #[test]
+    fn one_fallback_is_kept_which_shares_nothing_with_the_newest_and_a_late_record_changes_nothing() {
+        let mut replica = in_epoch(1);
+        Arc::make_mut(replica.epoch.as_mut().unwrap()).settings.trim_after = Some(std::time::Duration::ZERO);
+        // Each step commits a checkpoint whose cutoff is ten times its head, and then names a base.
+        for (base, head, named, kept, trim_point) in [
+            (1, 6, 1, &[(1, 6)][..], None),
+            (4, 7, 4, &[(4, 7), (1, 3)], Some(30)),
+            (4, 12, 4, &[(4, 12), (1, 3)], Some(30)),
+            (10, 13, 4, &[(10, 13), (4, 12), (1, 3)], Some(30)),
+            (10, 14, 10, &[(10, 14), (4, 9)], Some(90)),
+            (20, 20, 20, &[(20, 20), (10, 14)], Some(140)),
+        ] {
+            replica.commit(1, base, head, 10 * head);
+            replica.keep_one_fallback(1, named, 10 * (named - 1));
+            assert_eq!(Vec::from_iter(replica.checkpoints.iter().map(|kept| (kept.base, kept.head))), kept);
+            assert_eq!((replica.trim_point(), replica.keeps_surplus_behind(1, named)), (trim_point, false));
+        }
     }
 }

@@ -260,6 +260,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             name: "high".into(),
             rule: Some(super::StoredRule { when: "score > 500".into(), until: Some("score < 100".into()) }),
         },
+        ControlRecord::Fallback { epoch: 1, base: 2, cutoff: 3 },
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

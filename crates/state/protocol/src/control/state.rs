@@ -175,6 +175,9 @@ pub enum ControlRecord {
     OldCalls { revision: u64, coordinator: Address, are_taken: bool },
     /// Stores a rule for alerts, or drops it. The first record of a revision wins.
     Rule { revision: u64, name: String, rule: Option<StoredRule> },
+    /// The barrier before this base had this cutoff. While that base is the newest, one older checkpoint is enough, which
+    /// ends at that barrier or earlier.
+    Fallback { epoch: u64, base: u64, cutoff: Position },
 }
 
 /// Why a position may not be skipped.
@@ -574,6 +577,9 @@ impl ControlState {
             ControlRecord::StaleStarts(coordinators) => self.note_stale_starts(coordinators),
             ControlRecord::Relist { revision, start } => self.relist(revision, &start),
             ControlRecord::ServeUntried { revision } => self.serve_untried(revision),
+            ControlRecord::Fallback { epoch, base, cutoff } => {
+                self.replicas.iter_mut().for_each(|replica| replica.keep_one_fallback(epoch, base, cutoff));
+            }
             ControlRecord::BaseParts { epoch, base, parts } => self.note_base_parts(epoch, base, parts),
             _ => {}
         }
