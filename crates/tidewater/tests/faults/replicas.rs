@@ -1,10 +1,12 @@
 //! Two replicas, each harmed in turn.
 
+use serde_json::Value;
 use tidewater_checker::history::{self, Event, Notice};
 use tidewater_checker::{Check, Judge, Plan};
 use tidewater_harness::{Node, wait_for};
 
 use crate::fixture::{FRAUD, Fixture, SUSPICION, WINDOW, get};
+use crate::resizing::{add_worker_with, await_status};
 
 fn await_both_in_step(fixture: &Fixture) {
     wait_for("both replicas to be in step", || {
@@ -22,6 +24,47 @@ fn each_replica_is_killed_frozen_and_wiped_and_alerts_are_right_at_their_own_cut
 #[test]
 fn each_replica_is_harmed_under_the_learned_score() {
     harm_each_replica(SUSPICION);
+}
+
+/// The first spare has been following replica 0. Whichever epoch is the later, some stand-in is called to an older one.
+#[test]
+fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other() {
+    let fixture = Fixture::start(&["--workers=3", "--replicas=2", "--core=lanes", "--threads=2", SUSPICION, WINDOW]);
+    let of_each = |status: &Value, field: &str| [0, 1].map(|replica| status["replicas"][replica][field].clone());
+    // Both have agreed on what was written after the last repair, and have saved a base since.
+    let await_whole = |repairs: u64| {
+        await_status(&fixture, "the repair", |status| status["repairs"]["completed"] == repairs || status["epoch"].as_u64() > Some(2));
+        let cutoff = fixture.progress().acknowledged;
+        await_status(&fixture, "both replicas to agree", |status| {
+            of_each(status, "agreed_cutoff").iter().all(|agreed| agreed.as_u64() > Some(cutoff))
+                && of_each(status, "in_step") == [true; 2]
+                && of_each(status, "worker_count") == [3; 2]
+                && of_each(status, "protected_workers") == [3; 2]
+        })
+    };
+    let epochs = of_each(&await_whole(0), "epoch");
+    let mut repairs = 0;
+    let mut assert_refilled = |what: &str| {
+        fixture.carry_on(what);
+        repairs += 1;
+        let status = await_whole(repairs);
+        assert_eq!((of_each(&status, "epoch"), &status["differences"]), (epochs.clone(), &0.into()), "{what}: {status}");
+    };
+    for (name, harm) in [("worker-1", Node::kill as fn(&Node)), ("worker-3", Node::wipe)] {
+        fixture.end(name, harm);
+        assert_refilled(&format!("losing {name}"));
+    }
+    let _spare = add_worker_with(&fixture, "spare", &["--spare"]);
+    await_status(&fixture, "the spare", |status| status["left_out"]["spare"] == "standby");
+    for name in ["worker-5", "worker-0"] {
+        let frozen = fixture.node(name);
+        frozen.freeze();
+        assert_refilled(&format!("freezing {name}"));
+        frozen.thaw();
+        await_status(&fixture, "it to stand by", |status| status["left_out"][name] == "standby");
+    }
+    fixture.order(&["verify"]);
+    fixture.assert_promises_held();
 }
 
 fn harm_each_replica(programs: &str) {

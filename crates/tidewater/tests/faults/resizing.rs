@@ -11,9 +11,13 @@ use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, get};
 
 /// Starts a worker on a machine of its own. Dropping it kills it.
 fn add_worker(fixture: &Fixture, name: &str) -> (Process, TempDir) {
+    add_worker_with(fixture, name, &[])
+}
+
+pub fn add_worker_with(fixture: &Fixture, name: &str, options: &[&str]) -> (Process, TempDir) {
     let disk = tempfile::tempdir().unwrap();
     let mut command = Command::new(BINARY);
-    command.args(["worker", "--name", name, "--machine", name, "--dir"]).arg(disk.path());
+    command.args(["worker", "--name", name, "--machine", name, "--dir"]).arg(disk.path()).args(options);
     (Process::spawn(command.arg("--config").arg(fixture.cluster.dir().join("tidewater.toml"))), disk)
 }
 
