@@ -240,6 +240,9 @@ pub struct ReplicaStatus {
     pub epoch: u64,
     /// How many workers that has.
     pub worker_count: usize,
+    /// How many of them could be lost now without a new epoch.
+    #[serde(default)]
+    pub protected_workers: u64,
     /// How many supersteps it has begun, in all its epochs. Their numbers do not say, since those jump.
     pub supersteps: u64,
     /// Its newest completed superstep, or 0 if this gateway has none to answer from.
