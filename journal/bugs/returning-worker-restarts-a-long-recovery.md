@@ -14,7 +14,7 @@ A recovery counted as stuck by its age alone. A retirement ended one at any age.
 
 The 300 s count only while something is known to hold the recovery up: a member has not taken up the epoch, or fails a check outright. Otherwise it has an hour. Workers then join or retire by terms.
 
-That was not enough: on a starved machine the script still lost its recovery, after 48 s and after 189 s. A coordinator that takes over dated the epoch from then, and so took the recovery for young enough to begin again. Only the one that made the claim may now do that.
+That was not enough: on a starved machine the script still lost its recovery, after 48 s and after 189 s. A coordinator that takes over dated the epoch from then, and so took the recovery for young enough to begin again. Then only the one that made the claim could do that, and [now none does](../ordering-refills.md#small-causes).
 
 Counting loaded objects was not built: one large download shows no progress at the store's interface.
 

@@ -159,7 +159,7 @@ Workers join and leave while supersteps go on. A new worker starts empty, and mi
   back when its own machine has returned. Before you upgrade a replica, see in `tidewater status --workers` which machines are at work for it, and upgrade the idle ones too.
 - **A new replica** begins as soon as all its workers are there. With half of them or more, it begins 10 s after the last one came.
 - **Workers that return to a replica that is short** are taken in together: at once when it is whole, and otherwise 30 s after the last one came.
-  A recovery that is over four seconds old finishes first.
+  A recovery finishes first.
 - **A replica never shrinks to fewer workers than can hold the graph,** going by `memory_limit`, so set that. While another replica is in step, the workers that are
   left must stay under 80% of their limits, and otherwise under 100%. Until there are enough, the replica waits, and the coordinator logs "too few workers".
 - **To quieten migration** during a peak, `tidewater migration pause`, or cap it with `tidewater migration 2MiB`. `resume` lifts either.
@@ -170,7 +170,6 @@ served from the last superstep, writes are taken for 30 seconds, and exports and
 - The leader, which is the first in `tidewater status --workers`, is retired.
 - The replica has one worker, or would have.
 - Memory is full, the settings have changed too, `placement` is `hash`, or migration is paused before a worker has been drained.
-- A stand-in comes from a later epoch of another replica.
 
 ## Replacing a machine
 

@@ -1,0 +1,54 @@
+# Ordering refills
+
+## The problem
+
+With two replicas, one worker that was killed, frozen, slow or without the store reloaded all of its replica. At 400M subscribers that took 87 to 247 s for the loading alone, with a machine lost every five minutes, and in [the drill](drill.md#at-the-full-size) one replica never came back.
+This entry is about the coordinator's half of the remedy: who takes a lost rank, when, and which troubles are worth one.
+
+## The record
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a refill is logged | The repair's own `Amend`. Its `joining` workers take the first of its `vacated` ranks, and the survivors share the rest | A record of its own. A machine with too few spares needs both in one term, and the fencing is the same |
+| A refilled rank's buckets | They stay where they are, and the stand-in gets their results from the other holder | Making the backup their home, as for a shared rank. Later terms would move each row twice more |
+| A loss during a refill | Another repair, which names the living stand-ins again | Dropping them, as a resize's newcomers are. Their ranks would be shared out |
+| When the replica counts as in step | Once it reaches a meeting after the repair's first complete superstep. Its digest is compared there | From that superstep. It is then still behind by the whole refill |
+| The running digest | Every worker counts its share again from its table | Keeping the shares at a second worker. No share is that of its worker's present rows, once buckets have moved |
+| Where its leader resumes | At its own replica's last declaration, from which it follows the listed cutoffs like any replica that has fallen behind | At the cluster's highest, as a new epoch does. The backlog would be one superstep |
+
+## When
+
+| Case | Rule | Why |
+|---|---|---|
+| Several replicas | A loss is noticed after `failure_timeout`, with no probes | The other hides the wait. A probe's verdict on a freeze of half a second would cost a refill, and the last replica in step would stall for all of it |
+| Every lost worker is back, or spares can take every rank | At once | |
+| Too few stand-ins, or only some of a machine's workers are back | Wait 0.75 s, or 5 s while another replica serves | To share a rank costs memory and the placement, and to fill a machine's ranks from two leaves no whole spare |
+| The survivors lack the memory, and nobody stands in | They keep their graphs until one comes | |
+| A worker that only its peers cannot reach | It is replaced, if they have kept their graphs | |
+| A shadow, or a disputed replica | A new epoch, as before | Nobody reads it, and operators restart its workers in order to end its epoch |
+
+The waits were chosen, and not tuned. They are under the supervisor's and a container's usual times for a restart.
+
+## A spare could not join the older epoch
+
+Epochs are numbered over all replicas, and a worker refused every epoch older than the newest that it knew. So once replica 0 had the later epoch, no spare could join replica 1 but by a new one. With two replicas that is every other loss.
+Between replicas a worker now goes by the control log's position, and its mailbox keeps the first frames of any other epoch.
+
+## Small causes
+
+- **The store.** A worker without it is replaced by a refill. If that is impossible it stays, for as long as another replica is in step and has the store. Its replica then holds the log back.
+- **A worker's return** restarts no recovery. One that was under four seconds old used to be. The worker now joins by terms, which costs it its old share.
+- **Hurried meetings** wait while a replica is being repaired. Each cuts a superstep of the serving replica short, and a refill would have had thirty.
+
+## A worker that is somewhat slow
+
+A check under 80 ms passed, and a worker with a quarter of a processor waits 60 ms in a trial. A lower limit alone would evict sound workers on a busy machine. So there is a second, milder verdict.
+
+| | Slow | Lagging |
+|---|---|---|
+| It waits for its processor | 80 ms, and four times as long as most | 50 ms, and likewise |
+| For three quarters of | 10 s | 60 s |
+| It leaves | If the others have room | Only if a well worker takes its place |
+| Probation, which doubles up to an hour | 10 s | 10 min |
+
+In scenes on a made-up clock, a worker that was kept waiting in two seconds of three was never replaced in three hours. A lag that followed the rank, as a hub's would, changed hands at most ten times in the first hour and twice in the fourth.
