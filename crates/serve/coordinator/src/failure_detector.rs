@@ -43,6 +43,8 @@ struct Heard {
 pub(crate) enum Verdict {
     /// It has failed the coordinator's and its peers' probes. That is enough for a repair, but not for a new epoch.
     Unreachable,
+    /// The same, and at once, so its process has ended and may be about to start again.
+    Ended,
     /// A repair has left it out, so it counts as silent without waiting for the timeout.
     Lost,
 }

@@ -153,9 +153,9 @@ pub(crate) mod quarantine {
 pub(crate) mod repairing {
     use super::Duration;
 
-    /// How long a refill waits for lost workers that nobody could stand in for. A supervisor restarts one sooner.
+    /// How long a refill waits for workers that have ended, and that nobody could stand in for. A supervisor restarts one sooner.
     pub(crate) const RETURN_WAIT: Duration = Duration::from_millis(750);
-    /// The same while another replica serves.
+    /// The same for any loss while another replica serves.
     pub(crate) const COVERED_RETURN_WAIT: Duration = Duration::from_secs(5);
 }
 

@@ -15,7 +15,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, WorkerStatus};
+use tidewater_protocol::control::{ControlState, Dismissal, Halt, ReplicaState, SwitchOff, WorkerStatus};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
 use tidewater_protocol::messages::{Ending, Trouble};
@@ -29,7 +29,7 @@ use crate::quarantine::Failure;
 use crate::repairing::{Plan, Repair, Repairer};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
-use crate::worker_pool::{Fitness, GATHERING, WorkerPool};
+use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
@@ -214,6 +214,10 @@ impl Membership {
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let is_needed = fault.is_some() || replica.epoch.is_none();
         let mut members = roster.choose(is_needed, &[]);
+        let is_any_lost = replica.members().iter().any(|member| pool.detector().has_restarted(member));
+        if replica.dismissal == Some(Dismissal::ProgramsChanged) && !is_any_lost {
+            members = roster.present_instead_of(&members).unwrap_or(members);
+        }
         if pool.is_at_work(replica, now) {
             self.report_waiting_retirement(state, &members);
         }

@@ -92,7 +92,8 @@ impl Prober<'_> {
         if lost.is_empty() {
             return;
         }
-        if self.host.runtime.now() >= began + patience {
+        let is_freeze = self.host.runtime.now() >= began + patience;
+        if is_freeze {
             // A short freeze ends sooner than a recovery would, so it is not worth a repair that might fall back.
             let protected = self.state.with_pool(0, |pool, _| protected_workers(pool, epoch).min());
             if protected < Some(epoch.members.len() as u64) {
@@ -101,7 +102,7 @@ impl Prober<'_> {
             self.patience_factor = PATIENCE_FACTOR_MAX.min(self.patience_factor * 2);
             self.last_freeze = began;
         }
-        self.state.note_unreachable(&lost);
+        self.state.note_unreachable(&lost, !is_freeze);
     }
 
     async fn is_lost(&self, epoch: &Epoch, member: &Member, patience: Duration) -> bool {

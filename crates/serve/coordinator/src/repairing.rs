@@ -13,6 +13,7 @@ use tidewater_protocol::memory::FULL_PERCENT;
 use tidewater_protocol::messages::TermReport;
 use tidewater_protocol::term::Amendment;
 
+use crate::failure_detector::Verdict;
 use crate::limits::repairing::{COVERED_RETURN_WAIT, RETURN_WAIT};
 use crate::losses::describe_absent;
 use crate::quarantine::Failure;
@@ -134,9 +135,18 @@ impl<'a> Repairer<'a> {
         let workers = epoch.members.len() - vacated.len() + stand_ins.len();
         let role = state.next_role(epoch.replica, false);
 
+        // Until a term has completed a superstep, tails are where an earlier one put them, which only the workers know.
+        let lacks_holder = (!self.refills || replica.transition.is_none())
+            && epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied));
+
         Plan::Obstacle(if protected_workers(pool, epoch).max() == Some(0) {
-            "the workers had no pieces of each other, or were in a full run"
-        } else if epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied)) {
+            match self.refills {
+                true => "the workers had saved no base yet, or were in a full run",
+                false => "the workers had no pieces of each other, or were in a full run",
+            }
+        } else if lacks_holder && self.refills {
+            "a worker was lost together with the one that held its tail"
+        } else if lacks_holder {
             "a worker was lost together with one that held a piece of it"
         } else if workers < 2 || !pool.has_memory(&epoch.members, workers, FULL_PERCENT) {
             TOO_FEW
@@ -189,7 +199,14 @@ impl<'a> Repairer<'a> {
     }
 
     fn return_wait(&self) -> Duration {
-        if self.roster.is_covered() { COVERED_RETURN_WAIT } else { RETURN_WAIT }
+        let detector = self.pool.detector();
+        let has_ended = |it: &Member| detector.has_restarted(it) || detector.verdict(&it.name) == Some(Verdict::Ended);
+        match self.roster.is_covered() {
+            true => COVERED_RETURN_WAIT,
+            false if self.epoch.members.iter().any(has_ended) => RETURN_WAIT,
+            // One that is frozen or cut off has been waited for already.
+            false => Duration::ZERO,
+        }
     }
 
     /// These members, and all that have not been heard lately. A machine's workers fall silent a heartbeat apart.

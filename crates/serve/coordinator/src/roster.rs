@@ -102,6 +102,18 @@ impl<'a> Roster<'a> {
         }
     }
 
+    /// The present workers, if they are well and no worse than `chosen`. They have the graph in memory.
+    pub(crate) fn present_instead_of(&self, chosen: &[Member]) -> Option<Vec<Member>> {
+        let is_well = |member: &Member| {
+            self.pool.detector().is_responsive(&member.name, self.now)
+                && self.pool.fitness(member, self.now) >= Fitness::Lagging
+                && !self.state.orders().retired.contains(&member.name)
+        };
+        let members = self.members();
+        let are_no_worse = members.len() == chosen.len() && self.merit(members) >= self.merit(chosen);
+        (are_no_worse && members.iter().all(is_well)).then(|| side_by_side(members))
+    }
+
     /// The idle workers that could take the places of `lost` members, beside the survivors: well ones of their build, and
     /// from their zones if another replica has to outlast those. There may be more than are needed.
     pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
@@ -286,9 +298,7 @@ impl<'a> Roster<'a> {
         // A retirement that has to wait does not yet lower the number that stand-ins make up.
         let kept = chosen.iter().chain(&stand_ins).filter(|it| self.state.orders().retired.contains(&it.name)).count();
         chosen.extend(stand_ins.into_iter().take((self.wanted() + kept).saturating_sub(chosen.len())));
-        // Shorter names first puts worker-9 before worker-10.
-        chosen.sort_by_key(|it| (&it.zone, it.machine.len(), &it.machine, it.name.len(), &it.name));
-        chosen.into_iter().cloned().collect()
+        side_by_side(chosen)
     }
 
     /// Whether the replica is on trial with the served programs, so that what is tried is the build of its own workers.
@@ -339,6 +349,12 @@ impl<'a> Roster<'a> {
     fn own_replica(&self, member: &Member) -> Option<usize> {
         self.pool.detector().latest(&member.name)?.own_replica
     }
+}
+
+/// Shorter names first puts worker-9 before worker-10.
+fn side_by_side<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<Member> {
+    let order = |it: &&'a Member| (&it.zone, it.machine.len(), &it.machine, it.name.len(), &it.name);
+    members.into_iter().sorted_by_key(order).cloned().collect()
 }
 
 pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {

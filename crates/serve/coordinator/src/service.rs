@@ -154,8 +154,8 @@ impl CoordinatorState {
     }
 
     /// Notes that probes have found these workers of a lone replica lost, and has that decided on at once.
-    pub(crate) fn note_unreachable(&self, members: &[&Member]) {
-        self.with_pool(0, |pool, _| members.iter().for_each(|member| pool.note_unreachable(member)));
+    pub(crate) fn note_unreachable(&self, members: &[&Member], have_ended: bool) {
+        self.with_pool(0, |pool, _| members.iter().for_each(|member| pool.note_unreachable(member, have_ended)));
         self.has_loss.update(|has_loss| *has_loss = true);
     }
 

@@ -117,8 +117,8 @@ impl WorkerPool {
     }
 
     /// Notes that neither this coordinator nor its peers get an answer from a worker.
-    pub(crate) fn note_unreachable(&mut self, member: &Member) {
-        self.detector.note_verdict(member, Verdict::Unreachable);
+    pub(crate) fn note_unreachable(&mut self, member: &Member, has_ended: bool) {
+        self.detector.note_verdict(member, if has_ended { Verdict::Ended } else { Verdict::Unreachable });
     }
 
     /// Notes that a repair leaves a worker out, so that it is not taken in again until it has been heard.

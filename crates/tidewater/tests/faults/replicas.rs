@@ -33,7 +33,9 @@ fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other(
     let of_each = |status: &Value, field: &str| [0, 1].map(|replica| status["replicas"][replica][field].clone());
     // Both have agreed on what was written after the last repair, and have saved a base since.
     let await_whole = |repairs: u64| {
-        await_status(&fixture, "the repair", |status| status["repairs"]["completed"] == repairs || status["epoch"].as_u64() > Some(2));
+        await_status(&fixture, "the repair", |status| {
+            status["repairs"]["completed"] == repairs || status["epoch"].as_u64() > Some(2)
+        });
         let cutoff = fixture.progress().acknowledged;
         await_status(&fixture, "both replicas to agree", |status| {
             of_each(status, "agreed_cutoff").iter().all(|agreed| agreed.as_u64() > Some(cutoff))
@@ -48,7 +50,11 @@ fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other(
         fixture.carry_on(what);
         repairs += 1;
         let status = await_whole(repairs);
-        assert_eq!((of_each(&status, "epoch"), &status["differences"]), (epochs.clone(), &0.into()), "{what}: {status}");
+        assert_eq!(
+            (of_each(&status, "epoch"), &status["differences"]),
+            (epochs.clone(), &0.into()),
+            "{what}: {status}"
+        );
     };
     for (name, harm) in [("worker-1", Node::kill as fn(&Node)), ("worker-3", Node::wipe)] {
         fixture.end(name, harm);

@@ -199,7 +199,7 @@ pub(crate) async fn failed_repair(load: &Load) -> Verdict {
     let lost = cluster.world.rng().choice(Vec::from_iter(pairs)).expect("every worker has holders");
     let nodes = lost.iter().map(|&rank| node_of(cluster, epoch.member(rank))).collect();
     let recovering = async {
-        if let Some(repair) = Amendment::repair(&epoch, lost, "two are lost") {
+        if let Some(repair) = Amendment::repair(&epoch, lost, Vec::new(), "two are lost") {
             drop(operator_host(cluster).control.append(ControlRecord::Amend(Box::new(repair)).encode()).await);
         }
         progress(load, GATEWAYS[0]).await
@@ -250,7 +250,9 @@ pub(crate) async fn losses_without_pieces(load: &Load) -> Verdict {
             aim(cluster, &mut rng).await;
             let lost = vec![node_of(cluster, epoch.member(victim))];
             let fault = if rng.bool() { Fault::Crash(lost, Disk::Lost) } else { Fault::Freeze(lost) };
-            if let Some(repair) = Amendment::repair(&epoch, vec![victim], "it is lost").filter(|_| rng.bool()) {
+            if let Some(repair) =
+                Amendment::repair(&epoch, vec![victim], Vec::new(), "it is lost").filter(|_| rng.bool())
+            {
                 drop(operator_host(cluster).control.append(ControlRecord::Amend(Box::new(repair)).encode()).await);
             }
             fault.during(cluster, ending).await

@@ -135,13 +135,26 @@ fn workers_that_restart_a_moment_apart_get_their_own_ranks_back_though_there_are
 
 #[test]
 fn with_too_few_spares_the_survivors_share_the_rest_after_a_wait_that_is_longer_if_another_replica_serves() {
-    for (replicas, wait) in [(1, 2.5), (2, 6.5)] {
+    for (replicas, wait) in [(1, 1.5), (2, 6.5)] {
         for (spares, ranks) in [("", "ab..ef"), ("S", "abS.ef")] {
             let mut refilling = Refilling::new(replicas, "ab cd ef", spares);
             refilling.silence("cd");
             assert!(refilling.run(wait).is_empty());
             assert_eq!(refilling.run(1.0), [ranks]);
         }
+    }
+}
+
+#[test]
+fn a_lone_replica_gives_a_worker_that_has_ended_a_moment_to_start_again() {
+    for (has_ended, outcome) in [(true, "abc"), (false, "a.c")] {
+        let mut refilling = Refilling::new(1, "a b c", "");
+        refilling.silence("b");
+        let lost = refilling.scene.worker('b').member.clone();
+        refilling.scene.pool.note_unreachable(&lost, has_ended);
+        let early = refilling.run(0.5);
+        refilling.restart("b");
+        assert_eq!([early, refilling.run(0.1)].concat(), [outcome]);
     }
 }
 

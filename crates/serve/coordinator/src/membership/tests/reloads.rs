@@ -117,6 +117,16 @@ fn survivors_that_may_hold_the_graph_try_after_a_wait_and_too_few_never_do() {
     }
 }
 
+#[test]
+fn other_programs_are_run_by_the_workers_that_have_the_graph() {
+    let mut scene = Scene::running(3, "abcS");
+    assert_eq!([scene.run("abS", 5), scene.run("abcS", 5)].concat(), ["Sab"]);
+    let mut replicas = scene.state.replicas().to_vec();
+    replicas[0].dismissal = Some(Dismissal::ProgramsChanged);
+    scene.state = scene.state.assuming_replicas(replicas);
+    assert_eq!(scene.run("abcS", 5), ["Sab"]);
+}
+
 /// Four workers that keep pieces.
 fn with_pieces() -> Scene {
     let mut scene = Scene::running(4, "abcd");
