@@ -79,6 +79,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [feed-fetches](feed-fetches.md) | How a feed fetches more at a time, and still bounds what zstd can unpack |
 | [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows |
 | [feeds-on-trial](feeds-on-trial.md) | Old letters, short calls in milliseconds, advice about dates, and why a feed waits for an unfinished import |
+| [changes-that-went-unnoticed](changes-that-went-unnoticed.md) | Renamed fields, changed units, rolling exports, other zones and cut seconds |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |

@@ -110,8 +110,12 @@ pub struct ImportSpans {
     pub position: u64,
     /// The files that hold a span, in the order of their sources.
     pub files: Vec<FileSpan>,
-    /// Every call that came from no file is dated within one of these spans. Each has its first and last second, in order.
+    /// Every call that came from no file is dated within one of these spans, or of the next. Each has its first and last
+    /// second, in order.
     pub streamed: Vec<[u32; 2]>,
+    /// The spans that files hold, and in which an earlier release may have had other calls too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub contested: Vec<[u32; 2]>,
 }
 
 /// The seconds that an imported file has supplied.

@@ -98,6 +98,12 @@ impl IndexEntry {
         u128::from(time) << Self::TIME_SHIFT | xxh3_128([src, dst].map(u64::to_le_bytes).as_flattened()) >> Time::BITS
     }
 
+    /// The key of a call between the same two numbers at another time.
+    #[inline]
+    pub fn key_at(key: u128, time: Time) -> u128 {
+        u128::from(time) << Self::TIME_SHIFT | key << Time::BITS >> Time::BITS
+    }
+
     /// The time of the call that has this key.
     #[inline]
     pub fn time_of(key: u128) -> Time {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use tidewater_model::VertexId;
 use tidewater_programs::{ABSENT, Meaning, Row, Schema};
-use tidewater_protocol::results::Crossing;
+use tidewater_protocol::results::{Crossing, Rule};
 
 /// A subscriber's `id`, and every column of one program. If that reached its limit on rounds, `converged` is false.
 /// If it gives this subscriber no score, `scored` is false, and if its counts have reached a cap, `complete` is.
@@ -96,7 +96,13 @@ impl Serialize for Alert {
         match self.column.map(|column| &self.profile.schema.columns[column]) {
             Some(column) => object
                 .serialize_entry(&format_args!("previous_{}", column.name), &Cell(column.meaning, self.previous))?,
-            None => object.serialize_entry("matches", &(self.previous == 0))?,
+            None => {
+                // The cap may be another program's.
+                if self.previous == Rule::shown(Rule::OPEN) && self.profile.schema.is_complete(&self.profile.row) {
+                    object.serialize_entry("complete", &false)?;
+                }
+                object.serialize_entry("matches", &(self.previous == 0))?
+            }
         }
         object.end()
     }

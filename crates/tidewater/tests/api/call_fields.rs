@@ -171,6 +171,6 @@ async fn a_chunk_with_fields_has_fewer_rows_and_an_import_keeps_to_that() {
     let lines = (0..count).map(|row| format!("1,2,{NOW},{}\n", row % 2)).join("");
     fs::write(cluster.dir().join("calls.csv"), format!("src,dst,time,secs\n{lines}")).unwrap();
     run(&cluster, &["import", "--bulk", "calls.csv", "--duration=secs"]).unwrap();
-    assert_eq!(exported(&cluster, &["activity"]).await[0], "1,500001,250001,250000,0,0,0,1,500001");
+    assert_eq!(exported(&cluster, &["activity"]).await[0], "1,500001,250001,250000,0,0,0,1,500001,0");
     assert!(cluster.client().write(&Batch::default()).await.unwrap() < 50, "it was sent in batches");
 }

@@ -199,3 +199,32 @@ async fn a_record_that_is_corrected_under_its_id_is_set_aside_as_the_refusal_say
         assert_eq!((code, total_weight(&cluster).await), (3, last), "{said}");
     }
 }
+
+#[tokio::test]
+async fn a_correction_is_found_in_a_rolling_export_that_changes_its_name() {
+    let cluster = start(&OPTIONS).await;
+    // A fifth of each export is in the next, and the last is of the calls that ended in its span.
+    write(&cluster, "monday", &rows(1_000..2_000));
+    assert_imported(&cluster, &["monday"]);
+    let tuesday = rows(1_800..2_800);
+    for (row, column) in [1, 100, 199].into_iter().cartesian_product([1, 3]) {
+        let mut corrected = tuesday.clone();
+        corrected[row][column] += 5_000;
+        write(&cluster, "tuesday", &corrected);
+        assert_refused(&cluster, &["tuesday", "--same-calls"], "is an edit of monday");
+    }
+    let mut corrected = tuesday.clone();
+    corrected[100][1] = 7;
+    corrected.insert(50, [7, 8, 1, 1_850]);
+    write(&cluster, "tuesday", &corrected);
+    assert_refused(&cluster, &["tuesday", "--same-calls"], "is an edit of monday");
+
+    corrected[101] = tuesday[100];
+    write(&cluster, "tuesday", &corrected);
+    assert_imported(&cluster, &["tuesday", "--same-calls"]);
+    let mut wednesday = rows((2_500..2_600).step_by(7).chain(2_600..3_600));
+    wednesday.insert(150, [7, 8, 1, 2_735]);
+    write(&cluster, "wednesday", &wednesday);
+    assert_imported(&cluster, &["wednesday", "--same-calls"]);
+    assert_eq!(total_weight(&cluster).await, 2_602);
+}

@@ -214,3 +214,24 @@ async fn no_question_is_asked_of_a_zone_that_changes_nothing_nor_of_one_that_a_f
     assert_imported(&cluster, &reading("growing", &["--time-zone=Asia/Tokyo"]));
     assert_eq!(total_weight(&cluster).await, 112);
 }
+
+#[tokio::test]
+async fn two_shared_rows_are_found_in_any_zone_though_an_earlier_release_kept_no_options() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "first", 0..1_000);
+    assert_imported(&cluster, &reading("first", &[]));
+    forget_provenance(&cluster).await;
+    write(&cluster, "second", (1_000..1_500).chain([321, 654]).chain(1_500..2_000));
+    for (zone, minutes) in
+        [("--time-zone=Africa/Lagos", -60), ("--utc-offset=-03:30", 210), ("--utc-offset=+12:45", -765)]
+    {
+        assert_refused(
+            &cluster,
+            &reading("second", &[zone, "--same-calls"]),
+            &format!("each moved by {minutes} minutes"),
+        );
+    }
+    write(&cluster, "third", 2_000..3_000);
+    assert_imported(&cluster, &reading("third", &["--time-zone=Africa/Lagos"]));
+    assert_eq!(total_weight(&cluster).await, 2_000);
+}

@@ -130,6 +130,13 @@ async fn a_file_that_overlaps_one_of_the_releases_is_refused_and_is_compared_exa
     assert_refused(&cluster, &["overlap", "--same-calls"], "imported by release 0.1.0");
     // This is also what becomes of a file whose numbers or times this release reads otherwise.
     assert_refused(&cluster, &[&plain, "--src", "dst", "--dst", "src"], "imported by release 0.1.0");
+    let earlier = |row: &str| {
+        let (call, time) = row.rsplit_once(',').unwrap();
+        format!("{call},{},a\n", time.parse::<u32>().unwrap() - 1_800)
+    };
+    write("zoned", text.lines().skip(1_000).take(20).map(earlier).collect()).unwrap();
+    let zoned = ["zoned", "--utc-offset=+00:30", "--epoch=utc", "--not-streamed"];
+    assert_refused(&cluster, &zoned, "each moved by -30 minutes");
     write("sound", format!("3,4,1,{time},a\n")).unwrap();
     assert_imported(&cluster, &["sound"]);
 
@@ -154,7 +161,13 @@ async fn a_file_of_calls_that_were_streamed_to_the_release_is_refused_though_its
     write(times.find(|time| spans.files.iter().all(|file| !(file.first..=file.last).contains(time))).unwrap());
     let (code, said) = super::imports::import(&cluster, &["calls"]);
     assert!(code == 1 && said.contains("--not-streamed"), "{said}");
-    let later = spans.streamed.last().unwrap()[1] + 1;
+    // A stream may also have had a call among a file's.
+    let streamed = updates.lines().find_map(|row| row.split_once(",insert,")).unwrap().1;
+    let row = format!("{},{}", streamed.rsplit_once(',').unwrap().0, spans.files[0].first);
+    fs::write(cluster.dir().join("calls"), format!("src,dst,weight,time\n{row}\n")).unwrap();
+    let (code, said) = super::imports::import(&cluster, &["calls"]);
+    assert!(code == 1 && said.contains("--not-streamed"), "{said}");
+    let later = spans.streamed.iter().chain(&spans.contested).map(|span| span[1]).max().unwrap() + 1;
     run(&cluster, &["advance", &later.to_string()]).unwrap();
     write(later);
     assert_imported(&cluster, &["calls"]);

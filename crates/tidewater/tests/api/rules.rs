@@ -222,7 +222,8 @@ async fn a_mark_closes_an_alert_if_it_came_later_though_the_rules_program_does_n
     store("out_degree >= 4 AND NOT flagged");
     let mut feed = webhook.feed(&cluster, "--rule busy");
     assert_eq!(webhook.next()["type"], "gap");
-    for id in [3, 4] {
+    // The feed has a place only after its catch-up, which may come as late as with the third of these.
+    for id in [3, 4, 6, 7] {
         apply(&cluster, &format!("rise-{id}"), &calls(id, 300..304, 0)).await;
         webhook.expect(id, None);
     }
@@ -331,4 +332,38 @@ async fn a_query_and_the_later_alerts_of_a_rule_on_two_programs_add_up_to_a_late
             assert!(alert["community"].is_null() && (alert["matches"] == false || alert["score"] != 0), "{alert}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_threshold_and_a_stored_rule_tell_of_a_caller_whom_a_cap_may_hide() {
+    let cluster = start(&["--workers=2", "--programs=degrees,recent", "--window=7d", "--until=2024-04-01"]).await;
+    let call = |src: u64, count: u64, seconds: u32| {
+        let rows = (0..count).map(|number| format!("{src},{},{MARCH},{seconds}\n", 100 + number));
+        std::fs::write(cluster.dir().join(format!("{src}")), format!("src,dst,time,secs\n{}", String::from_iter(rows)))
+            .unwrap();
+        run(&cluster, &["import", &src.to_string(), "--duration=secs", "--duration-unit=seconds"]).unwrap();
+    };
+    run(&cluster, &["rule", "create", "long", "--when", "out_degree > 0 AND hour_seconds >= 80000"]).unwrap();
+    call(1, 1_100, 1);
+    let mut webhooks = [(); 2].map(|()| Webhook::start());
+    let watched = ["--rule long", "--program recent --column hour_seconds --threshold 80000"];
+    let _feeds = [0, 1].map(|number| webhooks[number].feed(&cluster, watched[number]));
+    let mut expect = |id: u64, kind: &str| {
+        for webhook in &mut webhooks {
+            let record = webhook.received.recv_timeout(PATIENCE).unwrap();
+            assert_eq!(json!([record["id"], record["type"]]), json!([id, kind]), "{record}");
+            assert!(kind == "alert" || record["complete"] == false, "{record}");
+        }
+    };
+    expect(1, "capped");
+    for (src, count, seconds, kind) in [(2, 1_100, 1, "capped"), (3, 1, 90_000, "capped"), (4, 2, 50_000, "alert")] {
+        call(src, count, seconds);
+        expect(src, kind);
+    }
+    for (src, is_complete) in [(3, false), (100, true)] {
+        let sql = format!("SELECT hour_seconds FROM subscribers WHERE id = {src}");
+        assert_eq!(cluster.client().query::<(u64,)>(&sql, Wanted::LATEST).await.unwrap().value.complete, is_complete);
+    }
+    let rows = super::call_fields::exported(&cluster, &["activity"]).await;
+    assert!(rows.iter().any(|row| row.starts_with("3,1,0,65535,") && row.ends_with(",0")), "{rows:?}");
 }

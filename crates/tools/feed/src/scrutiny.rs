@@ -14,7 +14,7 @@ use crate::mapping::Contents;
 use crate::sample::Sampler;
 use crate::{Error, Kafka, Mapping, Reminder};
 
-/// How long calls wait that are only [odd](Verdict::Odd). That happens once.
+/// How long calls wait that are only [odd](Verdict::Odd).
 const ODD_WAIT: Duration = Duration::from_secs(10);
 
 /// What is known of how a mapping fits a topic. A feed's records and its letters share one.
@@ -60,7 +60,10 @@ impl<'a> Scrutiny<'a> {
     fn doubt(&self, has_consulted: bool) -> Result<Option<String>, Error> {
         let is_last_word = has_consulted && !self.is_live;
         let why = match self.survey.borrow().verdict() {
-            Verdict::Sound => return Ok(None),
+            Verdict::Sound => {
+                self.odd_since.set(None);
+                return Ok(None);
+            }
             Verdict::Wrong(why) => why,
             Verdict::Unproven { why, is_final } if is_last_word || (has_consulted && is_final) => why,
             Verdict::Odd(_) | Verdict::Unlikely(_) if is_last_word => return Ok(None),

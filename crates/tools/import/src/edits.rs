@@ -14,15 +14,14 @@ use tokio::task::block_in_place;
 use super::compare::{Comparison, Holder, SharedRows, of_call};
 use super::index::{Unusable, for_each_call};
 use super::known::{Entry, KnownFiles, Target};
+use super::rolling::Overlap;
 use super::session::EqualRows;
+use super::shifted::{ZONE_GRAIN, ZONE_OFFSET_MAX};
 use super::sorter::{Occurrence, Sorter};
 use super::{earlier, released};
 
 /// Files of different names that share fewer rows may be alike by chance.
 const TELLING_ROWS_MIN: u64 = 4;
-/// Zones are whole quarters of an hour from UTC, and no more than 14 hours.
-const ZONE_GRAIN: i64 = 900;
-const ZONE_OFFSET_MAX: i64 = 14 * 3600;
 /// The numbers of the two files that are sorted together.
 const OTHER: u32 = 0;
 const OWN: u32 = 1;
@@ -206,7 +205,15 @@ impl Pair<'_> {
     fn is_suspect(&self, rows: u64) -> bool {
         let has_many_rows = 2 * rows > self.other.file.rows();
         self.target.entry.file.index.zip(self.other.file.index).is_some_and(|(own, other)| own.meets(other))
-            && (self.has_same_path() || has_many_rows || self.has_many_samples())
+            && (self.has_same_path() || has_many_rows || self.has_many_samples() || self.may_have_rolled_on(rows))
+    }
+
+    /// Whether the target begins and ends later than the other file, and has enough of its `rows` to be its successor.
+    fn may_have_rolled_on(&self, rows: u64) -> bool {
+        let times = self.target.entry.file.index.zip(self.other.file.index);
+        rows >= TELLING_ROWS_MIN
+            && !(self.target.entry.has_ids() && self.other.has_ids())
+            && times.is_some_and(|(own, other)| own.earliest > other.earliest && own.latest > other.latest)
     }
 
     fn judge(&self, mut other: OtherRows, name: &str) -> Result<()> {
@@ -225,8 +232,11 @@ impl Pair<'_> {
             })
         })?;
         let mut likeness = Likeness::new();
+        let mut overlap = Overlap::new(own.earliest..=theirs.latest);
         other.sorter.try_for_each_key(|equal| {
             likeness.add(equal);
+            let (known, new) = equal.split_at(equal.partition_point(|it| it.file == OTHER));
+            overlap.add(known, new);
             Ok(())
         })?;
         let Likeness { rows: 1.., is_in_place, contents, rolls } = likeness else { return Ok(()) };
@@ -255,7 +265,12 @@ impl Pair<'_> {
             let is_same_export = (self.has_many_samples() || target.file.summary().is_parquet) && !have_ids;
             let is_near_copy = is_same_export && 10 * shared >= 9 * other.count && brings_among_theirs;
             let is_alike = is_in_place || (covers && (own_rows == other.count || self.has_same_name() || is_near_copy));
-            is_alike && shared >= TELLING_ROWS_MIN && 2 * shared > other.count && own_rows > shared
+            let has_same_lines = self.samples_found().any(|it| it) || target.file.summary().is_parquet;
+            let has_rolled_on_with_changes = self.may_have_rolled_on(shared)
+                && !rolls.into_iter().any(Roll::holds)
+                && (overlap.has_replaced_rows() || (has_same_lines && brings_among_theirs && overlap.has_hole()));
+            has_rolled_on_with_changes
+                || (is_alike && shared >= TELLING_ROWS_MIN && 2 * shared > other.count && own_rows > shared)
         };
         if is_edit && !earlier::only_rejects_more(&target.file, entry)? {
             let otherwise =

@@ -11,8 +11,10 @@ use indicatif::HumanCount;
 use tidewater_client::{Client, SourceStatus};
 use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, RowClaim, Source, Time};
 
+use super::compare::SharedRows;
 use super::file::CheckedFile;
 use super::reading::Reading;
+use super::row::GoodRow;
 
 /// No two zones are more seconds apart.
 pub const ZONES_APART_MAX: Time = 26 * 3600;
@@ -146,6 +148,11 @@ impl Target {
             Some(source) => (source, self.entry.applied),
             None => (self.source.clone(), self.entry.applied + self.entry.seq_offset()),
         }
+    }
+
+    /// Whether this row of it is new to the cluster, and is to count.
+    pub fn brings(&self, row: &GoodRow, shared: &SharedRows) -> bool {
+        row.number >= self.entry.claimed() && !row.is_old && shared.omission(row.number).is_none()
     }
 
     pub fn has_unclaimed_rows(&self) -> bool {

@@ -14,6 +14,7 @@ extern crate tidewater_command;
 
 mod claims;
 mod compare;
+mod contested;
 mod dates;
 mod dry_run;
 mod earlier;
@@ -28,10 +29,12 @@ mod reading;
 mod refusals;
 mod rejects;
 mod released;
+mod rolling;
 mod row;
 mod search;
 mod send;
 mod session;
+mod shifted;
 mod sorter;
 mod step;
 #[cfg(test)]

@@ -110,8 +110,7 @@ impl OtherCalls {
                 is_readable = true;
                 let key = IndexEntry::key_of(call);
                 let differs = key != row.key() || other.id.zip(row.id).is_some_and(|(other, own)| other != own);
-                let is_brought = row.number >= target.entry.claimed() && shared.omission(row.number).is_none();
-                if differs && is_brought && !row.is_old && Some(call.time) > expired {
+                if differs && target.brings(row, shared) && Some(call.time) > expired {
                     calls.rows += 1;
                     calls.times.insert(call.time);
                     calls.sorter.add(of_call(key, OWN, row.number))?;

@@ -128,8 +128,11 @@ impl Reading {
 
     /// Whether a file that both read alike shows that they fit. It does not if only `other` needed a zone, or only one a region.
     pub fn is_comparable_with(&self, other: &Self) -> bool {
-        let has_zone = |reading: &Self| ZONES.iter().any(|&name| reading.0.contains_key(name));
-        (has_zone(self) || !has_zone(other)) && self.0.contains_key(REGION) == other.0.contains_key(REGION)
+        (self.has_zone() || !other.has_zone()) && self.0.contains_key(REGION) == other.0.contains_key(REGION)
+    }
+
+    pub fn has_zone(&self) -> bool {
+        ZONES.iter().any(|&name| self.0.contains_key(name))
     }
 
     /// Whether both take the caller and the callee from the same columns.

@@ -24,7 +24,7 @@ use super::known::{KnownFiles, Target};
 use super::search::Probes;
 use super::send::Outbox;
 use super::step::{Step, Tried};
-use super::{PATIENCE, edits, lost_contents, misread, refusals, rejects, released, send, turns};
+use super::{PATIENCE, contested, edits, lost_contents, misread, refusals, rejects, released, send, shifted, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -236,6 +236,7 @@ impl Session {
         if !self.options.not_streamed {
             let spans = self.client.import_spans(self.known.position).await?;
             refusals::ensure_unstreamed(&self.known, targets, &spans.streamed, self.horizon.expired)?;
+            contested::ensure_none(&self.client, targets, &comparison.shared, &spans.contested).await?;
         }
         let targets = &self.note_leanings(targets, &comparison);
         let shared = comparison.shared;
@@ -278,6 +279,7 @@ impl Session {
             refusals::ensure_no_copy(known, targets)?;
         } else {
             misread::ensure_none(client, known, targets, &comparison, expired).await?;
+            shifted::ensure_none(client, known, targets, &comparison, expired).await?;
         }
         block_in_place(|| refusals::ensure_none_released(known, targets, &comparison.maybe_released))?;
         if equal_rows != EqualRows::LeaveOut {

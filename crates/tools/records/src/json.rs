@@ -17,7 +17,8 @@ impl<'a> Object<'a> {
     }
 
     /// A field as text, which is empty if it is null. Numbers become text too, so that they mean what they would in CSV.
-    /// A dot in the name may be part of a member's, or lead into a nested object, but not both.
+    /// A dot in the name may be part of a member's, or lead into a nested object, but not both. If no member has a name
+    /// with commas, that is a list of names, of which the first that is there counts.
     pub(crate) fn text(&self, name: &str, edition: Edition) -> Result<Option<String>, Flaw> {
         const SCALAR: &str = "one value, but an object or an array (a dot in a field's name leads into an object)";
         let is_recent = edition != Edition::Earlier;
@@ -25,6 +26,10 @@ impl<'a> Object<'a> {
             None if is_recent => self.find(name, are_same_but_for_case)?,
             found => found,
         };
+        if found.is_none() && edition == Edition::Present && name.contains(',') {
+            let names = name.split(',').filter(|name| !name.is_empty());
+            return names.filter_map(|name| self.text(name, edition).transpose()).next().transpose();
+        }
         let text = |value: &RawValue| match value.get() {
             "null" => Ok(String::new()),
             text if text.starts_with('"') => serde_json::from_str(text).map_err(unreadable),

@@ -17,6 +17,7 @@
 mod absent;
 mod arrow_schema;
 mod call_fields;
+mod changes;
 mod convention;
 mod csv;
 mod decimal;

@@ -188,6 +188,9 @@ impl Numbering {
         match parsed {
             _ if look_alike(&written) && !(is_in_pairs() && parsed.is_ok_and(is_valid)) => Err(NumberFlaw::LookAlike),
             _ if matches!(self, Self::National(_)) && is_undecoded(&written) => Err(NumberFlaw::Undecoded),
+            Ok(id) if matches!(self, Self::National(_)) && is_short_and_undecoded(&written, id) => {
+                Err(NumberFlaw::Undecoded)
+            }
             Ok(id) if matches!(self, Self::National(_)) && is_imsi(&written, id) => Err(NumberFlaw::Imsi),
             parsed => parsed,
         }
@@ -355,6 +358,15 @@ fn is_undecoded(written: &str) -> bool {
     let digits = || whole_number(&Vec::from_iter(written.bytes().filter(u8::is_ascii_digit)));
     (written.starts_with("91") || written.starts_with("81"))
         && digits().is_some_and(|id| id.ilog10() >= SUBSCRIBER_DIGITS_MAX && !is_valid(id))
+}
+
+/// An address of a subscriber's length shows itself only by being no valid number, and one once it is decoded.
+fn is_short_and_undecoded(written: &str, id: VertexId) -> bool {
+    let Some(octets) = written.strip_prefix("91").or(written.strip_prefix("81")) else { return false };
+    let digits = Vec::from_iter(octets.bytes().filter(u8::is_ascii_digit));
+    let (pairs, []) = digits.as_chunks() else { return false };
+    let decoded = || String::from_iter(pairs.iter().flat_map(|&[high, low]| [low, high].map(char::from)));
+    !is_valid(id) && possible(&format!("+{}", decoded()), None).is_some_and(|number| number.is_valid())
 }
 
 /// An IMSI begins with a country code of another kind, which is often some other country's for calls.

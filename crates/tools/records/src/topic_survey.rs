@@ -3,16 +3,17 @@
 
 use tidewater_model::CallKind;
 
+use crate::changes::{ENOUGH_CALLS, LONG_DURATION, NameWatch, UnitWatch};
 use crate::decoder::Contents;
+use crate::mapping::{FIELDS, WEIGHT};
 use crate::survey::{HOURS_LONG, Signs, Survey};
 use crate::{Decoder, FieldMapping, Flaw};
 
 /// A verdict is on the last one or two stretches of so many calls, so that a long past does not outweigh a change.
 const STRETCH_CALLS: u64 = 1_000;
-/// So many calls settle any doubt.
-const ENOUGH_CALLS: u64 = 100;
-/// Most calls last for fewer seconds than this, and for more milliseconds.
-const LONG_DURATION: u16 = 1_000;
+/// Fewer calls of hours in a row wait only for a while, since a quiet topic may really end with them.
+const UNLIKELY_CALLS: u64 = 3;
+const FIRST_FIELD: usize = FIELDS - FieldMapping::COUNT;
 /// Whether each field matters to a text, whose duration and answer are the same whatever its record says.
 const MATTERS_TO_A_TEXT: [bool; FieldMapping::COUNT] = [false, true, false, true, true];
 
@@ -23,7 +24,8 @@ pub enum Verdict {
     Sound,
     /// A file of them would be taken, but they are few, and their durations fit another unit better.
     Odd(String),
-    /// The same, but half of them would last for hours, or one be cut to the longest duration that is kept.
+    /// The same, but half of them would last for hours, or one be cut to the longest duration that is kept. Or the
+    /// latest records look as if their producer had changed.
     Unlikely(String),
     /// A file of them would be refused, but other records of the topic may clear them. If those do not, more are worth
     /// waiting for, unless this `is_final`.
@@ -49,11 +51,19 @@ pub struct TopicSurvey {
     hours_long_durations: u64,
     has_longest_duration: bool,
     wrong: Option<String>,
+    unit: UnitWatch,
+    /// For each field that a record may lack, its index and its name.
+    names: Vec<(usize, String, NameWatch)>,
 }
 
 impl TopicSurvey {
     /// Of no record yet.
     pub fn new(decoder: &Decoder) -> Self {
+        let names = decoder.mapping().names();
+        let watch = |index: usize| {
+            let name = names[index].filter(|name| !name.ends_with(','))?;
+            Some((index, name.into(), NameWatch::default()))
+        };
         Self {
             fields: decoder.mapping().fields.clone(),
             stretches: Default::default(),
@@ -66,6 +76,8 @@ impl TopicSurvey {
             hours_long_durations: 0,
             has_longest_duration: false,
             wrong: None,
+            unit: UnitWatch::default(),
+            names: [WEIGHT].into_iter().chain(FIRST_FIELD..FIELDS).filter_map(watch).collect(),
         }
     }
 
@@ -78,8 +90,10 @@ impl TopicSurvey {
             self.wrong.get_or_insert_with(|| flaw.to_string());
         }
         self.has_dated_call |= !record.calls.is_empty();
+        self.watch_names(record);
         for call in record.calls.iter().filter(|_| !self.fields.is_empty()) {
             self.calls += 1;
+            self.unit.add(call.fields.map_or(0, |fields| fields.duration), record.sent);
             let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
             for ((count, lacks), matters) in self.lacking.iter_mut().zip(call.signs.lacks).zip(MATTERS_TO_A_TEXT) {
                 *count = count.filter(|_| lacks).map(|count| count + u64::from(matters || !is_text));
@@ -101,9 +115,21 @@ impl TopicSurvey {
         }
     }
 
+    fn watch_names(&mut self, record: &Contents) {
+        let Some(call) = record.calls.first().filter(|_| !record.names.is_empty()) else { return };
+        let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
+        for (index, _, watch) in &mut self.names {
+            if !is_text || index.checked_sub(FIRST_FIELD).is_none_or(|field| MATTERS_TO_A_TEXT[field]) {
+                watch.add(call.members[*index], &record.names, record.sent);
+            }
+        }
+    }
+
     /// Settles what doubts it can by a survey of other records of the topic, which may include these.
     pub fn consult(&mut self, other: &Self) {
         self.has_dated_call |= other.has_dated_call;
+        self.unit.consult(&other.unit);
+        self.names.iter_mut().zip(&other.names).for_each(|(own, theirs)| own.2.consult(&theirs.2));
         for (own, theirs) in self.lacking.iter_mut().zip(other.lacking) {
             *own = own.zip(theirs).map(|(own, theirs)| own.max(theirs));
         }
@@ -141,8 +167,11 @@ impl TopicSurvey {
                 is_final: self.lacking.iter().any(|&count| count >= Some(ENOUGH_CALLS)),
             };
         }
+        if let Some(verdict) = self.verdict_on_names() {
+            return verdict;
+        }
         if !self.are_durations_odd() {
-            return Verdict::Sound;
+            return self.verdict_on_unit();
         }
         let why = format!(
             "most durations in `{}` so far are {LONG_DURATION} or more, so they may not be seconds. Say what they count \
@@ -151,6 +180,33 @@ impl TopicSurvey {
         );
         let are_half_hours_long = 2 * self.hours_long_durations >= self.short_durations + self.long_durations;
         if self.has_longest_duration || are_half_hours_long { Verdict::Unlikely(why) } else { Verdict::Odd(why) }
+    }
+
+    fn verdict_on_names(&self) -> Option<Verdict> {
+        let suspects = self.names.iter().map(|(_, name, watch)| (watch.suspects(), name));
+        let (count, name) = suspects.max().filter(|&(count, _)| count > 0)?;
+        let why = format!(
+            "{count} records in a row lack `{name}`, and have a member that none with it has had, so it may have been \
+             renamed. Give its option both names, as `{name},OTHER`, or `{name},` if they rightly lack it"
+        );
+        Some(if count < ENOUGH_CALLS { Verdict::Unlikely(why) } else { Verdict::Unproven { why, is_final: true } })
+    }
+
+    fn verdict_on_unit(&self) -> Verdict {
+        let count = if self.fields.duration_unit.is_none() { self.unit.suspects() } else { 0 };
+        let why = || {
+            format!(
+                "{count} of the latest durations in `{}` would be hours, so they may no longer be seconds. Say what they \
+                 count with --duration-unit",
+                self.fields.duration.as_deref().unwrap_or_default()
+            )
+        };
+        match count {
+            0 => Verdict::Sound,
+            1..UNLIKELY_CALLS => Verdict::Odd(why()),
+            UNLIKELY_CALLS..ENOUGH_CALLS => Verdict::Unlikely(why()),
+            ENOUGH_CALLS.. => Verdict::Unproven { why: why(), is_final: true },
+        }
     }
 
     fn are_durations_odd(&self) -> bool {

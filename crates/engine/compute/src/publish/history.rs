@@ -21,7 +21,7 @@ use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Row, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{
-    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Rule, Summary, Threshold, Trigger,
 };
 use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
@@ -157,6 +157,13 @@ impl History {
         let (mut work, mut work_before_turn, terms) = (0, 0, watched.terms());
         let rows = (TURN_WORK_MAX / terms).clamp(Batch::ROWS / 16, Batch::ROWS);
         let mut previous = None;
+        let schema = &self.layout.schemas[programs[0]];
+        let has_caps = !schema.caps().is_empty();
+        // As with a rule, it is a crossing when a cap begins or ceases to leave it open whether a level is reached.
+        let side = |value, level, row: &[u8]| match value >= level {
+            false if has_caps && schema.may_be_cut(&schema.unpack(row), columns[0]) => Rule::OPEN,
+            is_reached => is_reached.into(),
+        };
         for changes in supersteps {
             let mut searched = searched.unwrap_or(0);
             let rest = changes.items.get(searched.checked_mul(item_bytes)?..)?;
@@ -180,13 +187,14 @@ impl History {
                 let [old, new] = batches.each_ref().map(|batch| watched.evaluate(batch, sets));
                 work += items.len().max(Batch::ROWS / 16) * terms;
                 for (item, (&old, &new)) in items.zip(old.iter().zip(&*new)) {
-                    if level.map_or(old != new, |level| (old >= level) != (new >= level)) {
+                    let [old_row, new_row] = row_starts.map(|start| &item[start..]);
+                    if level.map_or(old != new, |level| side(old, level, old_row) != side(new, level, new_row)) {
                         found.crossings.push(Crossing {
                             stamp: changes.stamp,
                             stream_time: changes.stream_time,
                             id: id_of(item),
-                            before: if level.is_some() { old as u64 } else { u64::from(new != 1) },
-                            after: self.layout.schemas[programs[0]].unpack(&item[row_starts[1]..]),
+                            before: if level.is_some() { old as u64 } else { Rule::shown(new) },
+                            after: schema.unpack(new_row),
                             has_converged: programs.iter().all(|&it| changes.stamp.has_converged(it)),
                         });
                     }

@@ -134,7 +134,7 @@ impl Watch {
     pub fn is_unscored(&self, crossing: &Crossing) -> bool {
         let (schema, columns) = match &self.subject {
             Subject::Threshold { column, .. } => (&*self.schema, vec![*column]),
-            Subject::Rule { rule, programs } if crossing.before == 1 => (&programs[rule.program], rule.columns()),
+            Subject::Rule { rule, programs } if crossing.before > 0 => (&programs[rule.program], rule.columns()),
             Subject::Rule { .. } => return false,
         };
         let mut read = columns.into_iter().filter_map(|column| schema.columns.get(column));

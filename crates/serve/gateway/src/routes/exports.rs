@@ -88,6 +88,7 @@ async fn is_complete(pin: &Pin, table: Export, program: Option<&str>, account: &
     let layout = pin.layout();
     let schema = program.map_or(Some(0), |name| layout.program(name)).map(|program| &layout.schemas[program]);
     let sql = match (table, schema) {
+        (Export::Activity, _) if has_cut_seconds(pin).await? => return Ok(false),
         (Export::Activity, _) => "SELECT kind FROM links".into(),
         (Export::Subscribers, Some(schema)) if !schema.caps().is_empty() => {
             let columns = Vec::from_iter(schema.columns.iter().map(|it| format!("{}_{}", schema.name, it.name)));
@@ -97,6 +98,16 @@ async fn is_complete(pin: &Pin, table: Export, program: Option<&str>, account: &
     };
     let plan = Plan::of(&sql, pin, Numbering::default()).await?;
     Ok(tidewater_query::is_complete(&plan, pin, &super::query::memory(account)).await?)
+}
+
+/// No table of SQL has the seconds unless a program counts them.
+async fn has_cut_seconds(pin: &Pin) -> Result<bool, Refusal> {
+    let is_in = |page: Vec<(u64, ActivityTotals)>| async move { page.iter().any(|(_, totals)| may_be_cut(totals)) };
+    Ok(pin.activities().try_any(is_in).await?)
+}
+
+fn may_be_cut(totals: &ActivityTotals) -> bool {
+    totals.seconds >= u16::MAX.into()
 }
 
 /// A table's columns, and pages of its cells, row after row.
@@ -182,7 +193,9 @@ fn activities(pin: &Pin, format: ExportFormat, is_marked: bool) -> (Vec<Column>,
     let counts = ActivityTotals::NAMES.into_iter().chain(is_marked.then_some(COMPLETE_COLUMN)).map(Column::count);
     let mut columns = Vec::from_iter([Column::unsigned("id")].into_iter().chain(counts));
     let write_totals = move |cells: &mut Vec<u64>, (id, totals): (u64, ActivityTotals)| {
-        let is_complete = totals.handsets < Activity::HANDSETS_MAX as u64 && totals.cells < Activity::CELLS_MAX as u64;
+        let has_all_links =
+            totals.handsets < Activity::HANDSETS_MAX as u64 && totals.cells < Activity::CELLS_MAX as u64;
+        let is_complete = has_all_links && !may_be_cut(&totals);
         cells.extend([id].into_iter().chain(totals.values()).chain(is_marked.then_some(is_complete.into())))
     };
     if format == ExportFormat::Csv {

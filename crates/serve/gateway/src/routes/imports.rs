@@ -125,11 +125,11 @@ pub async fn spans(
             last,
             unfinished_below: sources.unfinished_below(source),
         });
-        (files.collect(), sources.streamed())
+        (files.collect(), sources.streamed(), sources.contested())
     };
     let end = cluster.confirmed_end().await?.max(min_cutoff);
-    let (position, (files, streamed)) = cluster.outcomes().await?.look(end, describe).await?;
-    Ok(Json(ImportSpans { position, files, streamed }))
+    let (position, (files, streamed, contested)) = cluster.outcomes().await?.look(end, describe).await?;
+    Ok(Json(ImportSpans { position, files, streamed, contested }))
 }
 
 /// Say which files some sources stand for

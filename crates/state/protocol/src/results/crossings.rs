@@ -43,6 +43,15 @@ impl Rule {
     /// The outcome for a row that does not match by what is kept, but may by what a cap has left out.
     pub const OPEN: Value = 2;
 
+    /// What a crossing to this outcome has as its [`before`](Crossing::before).
+    pub const fn shown(outcome: Value) -> u64 {
+        match outcome {
+            0 => 1,
+            1 => 0,
+            _ => 2,
+        }
+    }
+
     /// Every program that it reads, in the order of their columns.
     pub fn programs(&self) -> impl Iterator<Item = usize> {
         [self.program].into_iter().chain(self.others.iter().copied())
@@ -74,7 +83,7 @@ impl From<Threshold> for Trigger {
     }
 }
 
-/// A vertex's passing from one side of a threshold to the other. One that is not in the graph has the
+/// A vertex's passing from one side of a threshold to the other, or to or from where a cap leaves that open. One that is not in the graph has the
 /// [vacant row](tidewater_programs::Schema::vacant_row).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crossing {
@@ -84,7 +93,8 @@ pub struct Crossing {
     pub stream_time: Time,
     /// The vertex.
     pub id: VertexId,
-    /// The watched column's value in the superstep before. For a rule it is 0 if the vertex now matches, and otherwise 1.
+    /// The watched column's value in the superstep before. For a rule it is 0 if the vertex now matches, 1 if it does
+    /// not, and 2 if a cap leaves that [open](Rule::OPEN).
     pub before: u64,
     /// Its row in this one. The columns of ids say nothing if a rule reads several programs.
     pub after: Row,

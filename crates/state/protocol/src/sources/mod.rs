@@ -354,15 +354,21 @@ impl Sources {
         &self.supply
     }
 
-    /// The spans in which streams may have calls, in order, those from before there were spans included.
+    /// The spans that keep files out, in order. Those from before there were spans are included, unless a file holds them.
     pub fn streamed(&self) -> Vec<[Time; 2]> {
         self.streamed_times().spans().into()
     }
 
     fn streamed_times(&self) -> Times {
-        let mut all = self.appendix.streamed.clone();
+        let mut all = self.appendix.streamed.common(&self.supply.unheld());
         self.supply.streamed().iter().for_each(|span| all.add(*span));
         all
+    }
+
+    /// The spans that files hold, and in which streams may have had calls before there were spans. A file may have rows
+    /// there that the cluster has from a file, so only its importer can tell whether it brings any others.
+    pub fn contested(&self) -> Vec<[Time; 2]> {
+        self.appendix.streamed.common(self.supply.held()).spans().into()
     }
 
     /// Forgets the index of each file that has no call after this time, which has left the window, and such streamed times.
@@ -420,10 +426,10 @@ impl Sources {
     }
 
     /// For a checkpoint that kept no streamed times, and has no call after `latest`. If anything but files was written,
-    /// any second up to then that no file holds may have been streamed.
+    /// any second up to then may have been streamed.
     pub fn presume_streamed(&mut self, latest: Time) {
         if self.seen().any(|(source, _)| !self.imports.brings_a_file(&source)) {
-            self.supply.unheld_through(latest).into_iter().for_each(|span| self.appendix.streamed.add_roughly(span));
+            self.appendix.streamed.add_roughly([0, latest]);
         }
     }
 

@@ -45,13 +45,16 @@ impl Supply {
         self.files().find(|(_, held)| held[0] <= last && first <= held[1])
     }
 
-    /// The spans up to this time that no file holds.
-    pub(super) fn unheld_through(&self, latest: Time) -> Vec<[Time; 2]> {
+    pub(super) fn held(&self) -> &[[Time; 2]] {
+        self.held.spans()
+    }
+
+    /// The spans that no file holds.
+    pub(super) fn unheld(&self) -> Vec<[Time; 2]> {
         let held = self.held.spans();
         let firsts = [Some(0)].into_iter().chain(held.iter().map(|span| span[1].checked_add(1)));
-        let lasts = held.iter().map(|span| span[0].checked_sub(1)).chain([Some(latest)]);
-        let between = firsts.zip(lasts).filter_map(|(first, last)| Some([first?, last?.min(latest)]));
-        between.filter(|[first, last]| first <= last).collect()
+        let lasts = held.iter().map(|span| span[0].checked_sub(1)).chain([Some(Time::MAX)]);
+        firsts.zip(lasts).filter_map(|(first, last)| Some([first?, last?])).collect()
     }
 
     pub(super) fn streamed_within(&self, span: [Time; 2]) -> Option<[Time; 2]> {

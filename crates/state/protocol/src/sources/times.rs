@@ -48,6 +48,16 @@ impl Times {
         Some([met.first()?[0].max(first), met.last()?[1].min(last)])
     }
 
+    /// Its seconds that are also in one of these spans, which are in order and do not touch.
+    pub(super) fn common(&self, others: &[[Time; 2]]) -> Self {
+        let parts = |&[first, last]: &[Time; 2]| {
+            let later = &others[others.partition_point(|other| other[1] < first)..];
+            let met = later.iter().take_while(move |other| other[0] <= last);
+            met.map(move |other| [other[0].max(first), other[1].min(last)])
+        };
+        Self(self.0.iter().flat_map(parts).collect())
+    }
+
     /// Drops the spans that end at this time or earlier.
     pub(super) fn forget_through(&mut self, expired: Time) {
         self.0.retain(|span| span[1] > expired);

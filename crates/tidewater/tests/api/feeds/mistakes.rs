@@ -8,7 +8,7 @@ const WINDOWED: &[&str] = &["--workers", "1", "--window", "7d", "--programs", "a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_judges_records_as_an_import_judges_rows() {
     let kafka = Kafka::start();
-    in_parallel(0..10, async |scene| match scene {
+    in_parallel(0..12, async |scene| match scene {
         0 => each_mistake_stops_it_before_any_call_and_fails_a_dry_run(&kafka).await,
         1 => a_few_doubtful_records_wait_for_more(&kafka).await,
         2 => letters_are_judged_too(&kafka).await,
@@ -18,6 +18,11 @@ async fn a_feed_judges_records_as_an_import_judges_rows() {
         6 => old_letters_wait_for_the_window_too(&kafka, "own").await,
         7 => old_letters_wait_for_the_window_too(&kafka, "recovered").await,
         8 => a_topic_may_begin_before_the_window_and_end_after_it(&kafka).await,
+        9 => a_change_of_its_producer_stops_it(&kafka, "renamed", json!({"length": 60}), "secs,length").await,
+        10 => {
+            let remedy = "secs --duration-unit milliseconds";
+            a_change_of_its_producer_stops_it(&kafka, "scaled", json!({"secs": 60_409}), remedy).await
+        }
         _ => history_waits_for_the_window_to_be_moved(&kafka).await,
     });
 }
@@ -96,6 +101,25 @@ async fn a_few_doubtful_records_wait_for_more(kafka: &Kafka) {
     send(5, json!({})).await;
     await_calls(&cluster, 5).await;
     assert!(!second.output().contains("holding"), "{}", second.output());
+}
+
+async fn a_change_of_its_producer_stops_it(kafka: &Kafka, topic: &str, changed: Value, remedy: &str) {
+    kafka.create(topic, 1).await;
+    let cluster = start(WINDOWED).await;
+    let feed = |run, duration| {
+        kafka.feed(&cluster, &format!("calls --topic {topic} --group {topic}-{run} --duration {duration}"))
+    };
+    kafka.send_to(topic, 0, (1..=1_900).map(|src| call(src, json!({"secs": 60})))).await;
+    let mut running = feed(1, "secs");
+    await_calls(&cluster, 1_900).await;
+    kafka.send_to(topic, 0, (1_901..=1_905).map(|src| call(src, changed.clone()))).await;
+    await_words(&running, "holding the calls");
+    kafka.send_to(topic, 0, (1_906..=2_000).map(|src| call(src, changed.clone()))).await;
+    assert_stops(&mut running, "do not fit the mapping");
+    assert_stops(&mut feed(2, "secs"), "do not fit the mapping");
+    let _mended = feed(3, remedy);
+    await_calls(&cluster, 2_000).await;
+    assert_eq!(value(&cluster, "SELECT sum(seconds) FROM subscribers").await, 2_000 * 60);
 }
 
 async fn letters_are_judged_too(kafka: &Kafka) {

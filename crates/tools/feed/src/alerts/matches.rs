@@ -10,26 +10,38 @@ use crate::persist;
 
 /// The most rows that a query may give.
 const PAGE_ROWS: usize = 100_000;
+const CAPPED_PROGRAMS: [&str; 2] = ["activity", "recent"];
 
-/// Runs a rule on the columns of `program` as a query, through any outage. Each alert also has `catch_up`.
+/// Runs a rule on the columns of `program` as a query, through any outage. Each alert also has `catch_up`. Those whom a
+/// cap may hide come last, and do not match.
 pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
     let attempt = || async {
         let programs = client.status(Wanted::LATEST).await?.value.programs;
         let columns = programs.iter().filter(|it| it.name == program).flat_map(|it| &it.columns);
         let columns = String::from_iter(columns.map(|name| format!("\"{program}_{name}\" AS \"{name}\", ")));
         // The condition may end in a comment, so it has its line to itself.
-        let sql =
-            format!("SELECT id, {columns}true AS matches, true AS catch_up FROM subscribers WHERE ({condition}\n)");
+        let (meets, fails) = (format!("({condition}\n)"), format!("CASE WHEN ({condition}\n) THEN 0 ELSE 1 END = 1"));
+        let select = |matches: bool, filter: &str| {
+            format!("SELECT id, {columns}{matches} AS matches, true AS catch_up FROM subscribers WHERE {filter}")
+        };
         let pin = client.pin(Wanted::LATEST).await?;
         let outcome = async {
-            let count = pin.query::<(u64,)>(&format!("SELECT count(*) FROM subscribers WHERE ({condition}\n)")).await?;
-            if !count.value.complete {
-                tracing::warn!(
-                    "a cap leaves it open whether some numbers match the rule, and only those that do by what is kept are \
-                     sent. Query for {program}_capped to see them all"
-                );
+            let mut found = in_pages(&pin, &select(true, &meets), program).await?;
+            let mut causes = Vec::new();
+            for name in CAPPED_PROGRAMS.into_iter().filter(|name| programs.iter().any(|it| it.name == *name)) {
+                let sql = format!("SELECT count(*) FROM subscribers WHERE {name}_capped AND {meets}");
+                causes.extend((!pin.query::<(u64,)>(&sql).await?.value.complete).then(|| format!("{name}_capped")));
             }
-            in_pages(&pin, &sql, program).await
+            if let AlertEvent::Alerts { alerts, .. } = &mut found
+                && !causes.is_empty()
+                && let filter = format!("({}) AND {fails}", causes.join(" OR "))
+                && let AlertEvent::Alerts { alerts: mut doubtful, .. } =
+                    in_pages(&pin, &select(false, &filter), program).await?
+            {
+                doubtful.iter_mut().for_each(|alert| _ = alert.insert("complete".into(), false.into()));
+                alerts.append(&mut doubtful);
+            }
+            Ok::<_, Error>(found)
         };
         let outcome = outcome.await;
         pin.release().await;

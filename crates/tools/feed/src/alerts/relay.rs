@@ -85,6 +85,7 @@ struct Subject {
     conditions: Conditions,
     program: String,
     threshold_column: Option<String>,
+    threshold: u64,
 }
 
 impl<O: Outlet> Relay<'_, O> {
@@ -168,7 +169,8 @@ impl<O: Outlet> Relay<'_, O> {
             Watched::Rule(_) => String::new(),
         };
         let conditions = self.stored.clone().unwrap_or(Conditions { when, until: None });
-        Subject { conditions, program: program.into(), threshold_column: column.map(String::from) }
+        let threshold = if let Watched::Threshold(it) = &self.feed.watched { it.threshold } else { 0 };
+        Subject { conditions, program: program.into(), threshold_column: column.map(String::from), threshold }
     }
 
     async fn tell(
@@ -181,14 +183,15 @@ impl<O: Outlet> Relay<'_, O> {
             AlertEvent::Progress { .. } => {}
             AlertEvent::Delayed { health, .. } => tracing::warn!("alerts are delayed; {health}"),
             AlertEvent::Gap { .. } => self.tell_gap(&event, cluster).await?,
-            AlertEvent::Alerts { superstep, cutoff, time, mut alerts, unscored } => {
+            AlertEvent::Alerts { superstep, cutoff, time, alerts, unscored } => {
                 let moment = Moment { cluster, superstep, cutoff, time };
                 if self.feed.watched.has_open_alerts() {
                     // Whichever way a settled number has crossed, it has ceased to match in between.
                     let crossed = BTreeSet::from_iter(alerts.iter().chain(&unscored).map(number_of));
                     self.forget_settled(crossed.into_iter()).await?;
-                    alerts.retain(|alert| subject.is_rise(alert));
-                    self.open(moment, None, alerts, subject).await?;
+                    let (rises, others) = alerts.into_iter().partition(|alert| subject.is_rise(alert));
+                    self.open(moment, None, rises, subject).await?;
+                    self.tell_capped(moment, others).await?;
                 } else {
                     self.send("alert", alerts.iter().map(|alert| (moment, alert))).await?;
                 }
@@ -207,6 +210,7 @@ impl<O: Outlet> Relay<'_, O> {
         if let AlertEvent::Alerts { superstep, cutoff, time, alerts, .. } = &mut matches
             && self.feed.watched.has_open_alerts()
         {
+            let doubtful = Vec::from_iter(alerts.extract_if(.., |alert| alert["matches"] == false));
             let matching = BTreeSet::from_iter(alerts.iter().map(number_of));
             let others = Vec::from_iter(self.entries.keys().copied().filter(|id| !matching.contains(id)));
             self.forget_settled(others.into_iter()).await?;
@@ -214,9 +218,17 @@ impl<O: Outlet> Relay<'_, O> {
                 alert.insert(format!("previous_{column}"), 0.into());
             }
             let moment = Moment { cluster, superstep: *superstep, cutoff: *cutoff, time: *time };
-            return self.open(moment, Some(SystemTime::now()), std::mem::take(alerts), subject).await;
+            self.open(moment, Some(SystemTime::now()), std::mem::take(alerts), subject).await?;
+            return self.tell_capped(moment, doubtful).await;
         }
         self.tell(matches, cluster, subject).await
+    }
+
+    /// Tells of those among some numbers that do not match whom a cap may hide, unless they have an open alert.
+    async fn tell_capped(&self, moment: Moment, mut alerts: Vec<Alert>) -> Result<(), Error> {
+        let is_capped = |alert: &Alert| alert.get("complete") == Some(&Value::Bool(false));
+        alerts.retain(|alert| is_capped(alert) && !self.entries.contains_key(&number_of(alert)));
+        self.send("capped", alerts.iter().map(|alert| (moment, alert))).await
     }
 
     async fn forget_settled(&mut self, numbers: impl Iterator<Item = VertexId>) -> Result<(), Error> {
@@ -393,14 +405,16 @@ impl Subject {
     fn is_rise(&self, alert: &Alert) -> bool {
         let Some(column) = &self.threshold_column else { return alert.get("matches") == Some(&Value::Bool(true)) };
         let level = |field: &str| alert.get(field).and_then(|it| it.as_f64().or(it.as_bool().map(f64::from)));
-        level(column).zip(level(&format!("previous_{column}"))).is_some_and(|(now, before)| now > before)
+        // Only counts have caps, so only they can cross while they are below the threshold.
+        let is_below = alert.get(column).and_then(Value::as_u64).is_some_and(|count| count < self.threshold);
+        !is_below && level(column).zip(level(&format!("previous_{column}"))).is_some_and(|(now, before)| now > before)
     }
 }
 
 /// One alert, as a record of its own.
 #[derive(Serialize)]
 struct Crossing<'a> {
-    /// `alert`, or `unscored`, which no reader must take for a fall.
+    /// `alert`, or `unscored`, which no reader must take for a fall, or `capped`, which none must take for a rise.
     r#type: &'a str,
     superstep: Superstep,
     cutoff: Position,

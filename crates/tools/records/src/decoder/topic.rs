@@ -5,6 +5,7 @@ use serde_json::value::RawValue;
 use tidewater_model::{Edge, Fields, Time};
 
 use super::{Decoder, Encoding, json_values, without_line_end};
+use crate::changes::member_names;
 use crate::mapping::{FIELDS, TIME, Value};
 use crate::survey::Signs;
 use crate::{Flaw, PLAUSIBLE_TIME_MIN, TimeFormat, Zone, csv};
@@ -45,6 +46,8 @@ pub struct TopicCall {
     /// Its fields, if the mapping names any and it has any.
     pub fields: Option<Fields>,
     pub(crate) signs: Signs,
+    /// For each field, whether it is a member of this row of JSON.
+    pub(crate) members: [bool; FIELDS],
 }
 
 /// What a record holds.
@@ -54,11 +57,15 @@ pub struct Contents {
     pub calls: Vec<TopicCall>,
     /// What is wrong with its first bad row.
     pub flaw: Option<Flaw>,
+    /// The record's timestamp, or 0. It says only which records came later.
+    pub sent: i64,
+    /// Those of its first good row, if that is JSON.
+    pub(crate) names: Vec<u64>,
 }
 
 impl From<Flaw> for Contents {
     fn from(flaw: Flaw) -> Self {
-        Self { calls: Vec::new(), flaw: Some(flaw) }
+        Self { flaw: Some(flaw), ..Self::default() }
     }
 }
 
@@ -76,8 +83,10 @@ impl Decoder {
             Ok(record) => record,
             Err(flaw) => return flaw.into(),
         };
+        let sent = timestamp.milliseconds.unwrap_or(0).max(0);
+        let names = |row| if let Encoding::Json = self.encoding { member_names(row) } else { Vec::new() };
         let flaw = match self.row_of_topic(record, timestamp) {
-            Ok(call) => return Contents { calls: vec![call], flaw: None },
+            Ok(call) => return Contents { calls: vec![call], flaw: None, sent, names: names(record) },
             Err(flaw @ (Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })) => flaw,
             Err(flaw) => return flaw.into(),
         };
@@ -88,10 +97,15 @@ impl Decoder {
         if rows.len() > RECORD_ROWS_MAX {
             return Flaw::Unreadable("a record of at most 1,048,576 rows").into();
         }
-        let mut contents = Contents::default();
+        let mut contents = Contents { sent, ..Contents::default() };
         for (number, row) in (0..).zip(rows) {
             match self.row_of_topic(row, timestamp) {
-                Ok(call) => contents.calls.push(TopicCall { row: Some(number), ..call }),
+                Ok(call) => {
+                    if contents.calls.is_empty() {
+                        contents.names = names(row);
+                    }
+                    contents.calls.push(TopicCall { row: Some(number), ..call });
+                }
                 Err(flaw) => _ = contents.flaw.get_or_insert(flaw),
             }
         }
@@ -142,7 +156,13 @@ impl Decoder {
             if !has_time_field && !timestamp.is_trusted {
                 self.ensure_no_other_time(row, call.edge.time)?;
             }
-            Ok(TopicCall { row: None, edge: call.edge, fields: call.fields, signs: call.signs })
+            Ok(TopicCall {
+                row: None,
+                edge: call.edge,
+                fields: call.fields,
+                signs: call.signs,
+                members: [false; FIELDS],
+            })
         };
         if is_csv {
             return self.with_values(row, |values| read(values, self.indexes[TIME].is_some()));
@@ -150,6 +170,7 @@ impl Decoder {
         let texts = self.json_texts(row)?;
         let mut call = read(json_values(&texts), texts[TIME].is_some())?;
         call.signs.lacks = self.members_lacking(&texts);
+        call.members = texts.each_ref().map(Option::is_some);
         Ok(call)
     }
 

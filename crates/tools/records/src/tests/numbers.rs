@@ -253,3 +253,20 @@ fn digits_that_are_no_phone_number_name_no_subscriber_except_to_know_a_file_agai
         assert_eq!(region.parse::<Numbering>().unwrap().parse(text.as_bytes(), None), Ok(id), "{text}");
     }
 }
+
+#[test]
+fn an_undecoded_address_of_twelve_digits_is_refused_unless_it_is_a_valid_number_as_it_stands() {
+    let britain = "GB".parse::<Numbering>().unwrap();
+    let parse = |text: &str| britain.parse(text.as_bytes(), Some(Preference::International));
+    // Those of +32 12 34 56 78, +36 1 234 5678, +45 20 12 34 56 and +47 406 12 345.
+    let addresses = ["2321436587", "6321436587", "5402214365", "7404163254"];
+    let mut refused = 0;
+    for text in addresses.iter().flat_map(|digits| [format!("91{digits}"), format!("81{digits}")]) {
+        let as_written = rlibphonenumber::PhoneNumber::parse(format!("+{text}"), None).unwrap();
+        let expected = if as_written.is_valid() { Ok(text.parse().unwrap()) } else { Err(NumberFlaw::Undecoded) };
+        assert_eq!(parse(&text), expected, "{text}");
+        assert!(parse(&format!("+{text}")).is_ok(), "{text}");
+        refused += u32::from(expected.is_err());
+    }
+    assert!((1..8).contains(&refused), "{refused}");
+}

@@ -78,7 +78,7 @@ fn the_rows_of_a_record_keep_their_numbers_and_a_bad_one_spoils_no_other() {
         (&lines, "1,2\r\n1;2\n".into(), &[Some(0), Some(1)], false),
         (&lines, "1,x\n1,2".into(), &[Some(1)], true),
     ] {
-        let Contents { calls, flaw } = decoder.contents(record.as_bytes(), STAMP);
+        let Contents { calls, flaw, .. } = decoder.contents(record.as_bytes(), STAMP);
         assert_eq!((&Vec::from_iter(calls.iter().map(|it| it.row))[..], flaw.is_some()), (rows, is_flawed), "{record}");
     }
 }
@@ -171,4 +171,92 @@ fn other_records_settle_the_doubt_about_a_few_and_never_clear_many_that_are_wron
     assert!(matches!(consulting(&lasting([4_409.0]), &milliseconds), (Verdict::Odd(_), Verdict::Wrong(_))));
     assert!(matches!(consulting(&lasting([0.4; 3]), &seconds), (Verdict::Unproven { .. }, Verdict::Sound)));
     assert!(matches!(consulting(&lasting([95_409.0; 100]), &seconds), (Verdict::Wrong(_), Verdict::Wrong(_))));
+}
+
+/// The verdict after each record, which comes with the second in which it was sent.
+fn verdicts(mapping: &Mapping, records: impl IntoIterator<Item = (u32, Value)>) -> Vec<Verdict> {
+    let decoder = json(mapping.clone());
+    let mut survey = TopicSurvey::new(&decoder);
+    let add = |(second, members): (u32, Value)| {
+        let stamp = Timestamp { milliseconds: Some(i64::from(SENT + second) * 1000), ..STAMP };
+        let contents = decoder.contents(call(members).as_bytes(), stamp);
+        assert!(contents.flaw.is_none(), "{contents:?}");
+        survey.add(&contents);
+        survey.verdict()
+    };
+    records.into_iter().map(add).collect()
+}
+
+fn is_final(verdict: &Verdict) -> bool {
+    matches!(verdict, Verdict::Wrong(_) | Verdict::Unproven { is_final: true, .. })
+}
+
+#[test]
+fn no_call_applies_without_a_field_that_was_renamed_in_whichever_order_the_partitions_are_read() {
+    let fields = FieldMapping { imei: Some("imei".into()), cell: Some("at.cell".into()), ..FieldMapping::default() };
+    let mapping = Mapping { fields: FieldMapping { duration: Some("secs".into()), ..fields }, ..Mapping::default() };
+    let old = json!({"secs": 60, "imei": "a", "at": {"cell": "b"}, "weight": 1});
+    for (name, new) in [
+        ("`secs`", json!({"length": 60, "imei": "a", "at": {"cell": "b"}, "weight": 1})),
+        ("`secs`", json!({"imei": "a", "at": {"cell": "b", "secs": 60}, "weight": 1})),
+        ("`imei`", json!({"secs": 60, "handset": "a", "at": {"cell": "b"}, "weight": 1})),
+        ("`at.cell`", json!({"secs": 60, "imei": "a", "at": {"mast": "b"}, "weight": 1})),
+        ("`weight`", json!({"secs": 60, "imei": "a", "at": {"cell": "b"}, "calls": 1})),
+    ] {
+        let records = |seconds: std::ops::Range<u32>, members: &Value| seconds.zip(std::iter::repeat(members.clone()));
+        let lagging = records(200..250, &old);
+        let all = records(0..200, &old).chain(records(300..310, &new)).chain(lagging).chain(records(310..400, &new));
+        let found = verdicts(&mapping, all);
+        assert!(found[..200].iter().all(|it| *it == Verdict::Sound));
+        assert!(found[200..349].iter().all(|it| matches!(it, Verdict::Unlikely(why) if why.contains(name))), "{name}");
+        assert!(is_final(&found[349]));
+        // The feed may also have been given the later name.
+        assert!(is_final(&verdicts(&mapping, records(0..100, &new).chain(records(100..101, &old)))[100]), "{name}");
+    }
+}
+
+#[test]
+fn a_restarted_feed_finds_the_renaming_again_and_goes_on_with_both_names() {
+    let [old, new] = ["secs", "length"].map(|name| vec![call(json!({name: 60})); 120]);
+    let both = [old, new.clone()].concat();
+    for (names, is_sound) in [("secs", false), ("length", false), ("secs,length", true), ("secs,", true)] {
+        let mapping = with_duration(names, None);
+        for own in [&both[..], if names == "length" { &both[..5] } else { &new[..5] }] {
+            let mut survey = survey_of(&mapping, own);
+            survey.consult(&survey_of(&mapping, &both));
+            assert_eq!(
+                (survey.verdict() == Verdict::Sound, is_final(&survey.verdict())),
+                (is_sound, !is_sound),
+                "{names}"
+            );
+        }
+    }
+    let decoder = json(with_duration("secs,length", None));
+    assert!(both.iter().all(|it| decoder.contents(it.as_bytes(), STAMP).calls[0].fields.unwrap().duration == 60));
+}
+
+#[test]
+fn optional_fields_other_kinds_and_calls_left_open_seldom_hold_a_feed_and_never_stop_it() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let record = |second| match random.u32(..100) {
+        0..20 => (second, json!({})),
+        20..50 => (second, json!({"letters": 160})),
+        50 => (second, json!({"secs": 86_400})),
+        _ => (second, json!({"secs": random.u32(..1_100)})),
+    };
+    let found = verdicts(&with_duration("secs", None), (0..20_000).map(record));
+    assert!(!found.iter().any(is_final) && found.iter().filter(|it| **it != Verdict::Sound).count() < 20);
+}
+
+#[test]
+fn no_call_of_hours_applies_unasked_after_a_change_to_milliseconds() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let record = |second| {
+        let length = if second < 1_900 { random.u32(1..300) } else { random.u32(1_000..120_000) };
+        (second, json!({"secs": if second == 1_900 { 45_409 } else { length }}))
+    };
+    let found = verdicts(&with_duration("secs", None), (0..2_050).map(record));
+    assert!(found[..1_900].iter().all(|it| *it == Verdict::Sound));
+    assert!(found[1_900..].iter().all(|it| *it != Verdict::Sound) && is_final(&found[2_049]));
+    assert!(found[1_905..].iter().all(|it| !matches!(it, Verdict::Odd(_))));
 }
