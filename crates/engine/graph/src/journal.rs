@@ -73,6 +73,11 @@ impl Journal {
         self.parts.as_ref().map(Parts::bytes)
     }
 
+    /// The entries that have been added since it had this [length](Journal::length), unless it is incomplete.
+    pub fn since(&self, length: usize) -> Option<Vec<u8>> {
+        self.parts.as_ref().map(|parts| parts.since(length))
+    }
+
     /// Adds entries that have been [appended](append) to a buffer.
     pub fn extend(&mut self, entries: &[u8]) {
         if let Some(parts) = &mut self.parts {

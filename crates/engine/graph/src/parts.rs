@@ -46,6 +46,21 @@ impl Parts {
         self.open.extend_from_slice(items);
     }
 
+    /// A copy of what has been added since it had so many bytes.
+    pub(crate) fn since(&self, start: usize) -> Vec<u8> {
+        let (mut wanted, mut pieces) = (self.bytes() - start, Vec::new());
+        for part in self.full.iter().chain([&self.open]).rev() {
+            let piece = &part[part.len().saturating_sub(wanted)..];
+            pieces.push(piece);
+            wanted -= piece.len();
+            if wanted == 0 {
+                break;
+            }
+        }
+        pieces.reverse();
+        pieces.concat()
+    }
+
     pub(crate) fn finish(mut self) -> Vec<Vec<u8>> {
         self.full.push(self.open);
         self.full

@@ -7,6 +7,7 @@ mod lists;
 mod mirrors;
 #[cfg(test)]
 pub(crate) mod tests;
+mod undo;
 mod upkeep;
 
 use tidewater_model::{Mark, VertexId, Window};
@@ -14,6 +15,7 @@ use tidewater_model::{Mark, VertexId, Window};
 pub use self::calls::{Edit, Edited};
 use self::copies::Copies;
 pub(crate) use self::copies::PastLane;
+use self::undo::{Record, Undo};
 pub use self::upkeep::Bytes;
 use crate::arena::Arena;
 use crate::heavy::Heavy;
@@ -41,6 +43,7 @@ pub struct Lane {
     heavy: Heavy,
     activities: Arena<u64>,
     copies: Copies,
+    undo: Undo,
     /// The next heads that an evacuation and the scrubbing will look at.
     evacuated: Option<usize>,
     scrubbed: usize,
@@ -61,6 +64,7 @@ impl Lane {
             heavy: Heavy::default(),
             activities: Arena::new(),
             copies: Copies::default(),
+            undo: Undo::default(),
             evacuated: None,
             scrubbed: 0,
         }
@@ -180,7 +184,9 @@ impl Lane {
         let (local, head) = (self.local(slot), *self.head(slot).check());
         assert!(head.is_used(), "a slot is freed once");
         self.make_mirror(slot);
-        self.drop_list(slot);
+        self.drop_tied(slot);
+        let flags = self.head(slot).flags;
+        self.undo.record(|| Record::Freed { slot, id: head.id, place: head.place, flags });
         self.before_slot_is_freed(slot);
         self.index.replace(head.id, local, None);
         self.heads[local] = Head::default();
@@ -191,6 +197,7 @@ impl Lane {
     #[inline]
     pub fn set_place(&mut self, slot: Slot, place: Place) {
         if self.head(slot).place != place {
+            self.record_head(slot);
             self.before_head_changes(slot);
             self.edit_head(slot, |head| head.place = place);
         }
@@ -205,6 +212,7 @@ impl Lane {
             None => 0,
         };
         if self.head(slot).mark() != mark {
+            self.record_head(slot);
             self.before_head_changes(slot);
             self.edit_head(slot, |head| head.flags = head.flags & !(flag::FLAGGED | flag::CLEARED) | bits);
         }
@@ -214,7 +222,8 @@ impl Lane {
     pub fn make_owned(&mut self, slot: Slot) {
         if !self.head(slot).is_owned() {
             assert!(self.head(slot).is_used(), "a free slot has no vertex");
-            self.drop_list(slot);
+            self.drop_tied(slot);
+            self.record_head(slot);
             self.before_head_changes(slot);
             self.edit_head(slot, |head| head.flags |= flag::OWNED);
         }
@@ -225,6 +234,7 @@ impl Lane {
         if self.head(slot).is_owned() {
             self.set_ties(slot, &[]);
             self.set_stored(slot, &[]);
+            self.record_head(slot);
             self.before_head_changes(slot);
             self.edit_head(slot, |head| head.flags &= !(flag::OWNED | flag::FLAGGED | flag::CLEARED));
         }
@@ -234,6 +244,9 @@ impl Lane {
     #[inline(always)]
     pub fn set_flags(&mut self, slot: Slot, mask: u16, bits: u16) {
         assert!(mask & flag::OF_STORE == 0);
+        if self.undo.has_derived() && (self.head(slot).flags ^ bits) & mask != 0 {
+            self.record_head(slot);
+        }
         self.edit_head(slot, |head| head.flags = head.flags & !mask | bits & mask);
     }
 
@@ -264,6 +277,7 @@ impl Lane {
         self.heads.grow(local + 1);
         ensure_parity(self.heads[local] == Head::default());
         let slot = self.slot(local);
+        self.undo.record(|| Record::Inserted { slot });
         self.before_head_changes(slot);
         self.index.insert(id, local, ids(&self.heads));
         self.edit_head(slot, |head| (head.id, head.place, head.flags) = (id, place, flag::USED));

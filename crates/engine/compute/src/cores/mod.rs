@@ -238,12 +238,12 @@ pub trait Core: Send {
     /// Takes in what [`Core::hand_over`] sent.
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
 
-    /// Takes the graph out of a core of lanes that is between supersteps, for the next epoch.
-    fn take_store(&mut self, _peers: &Peers) -> Option<tidewater_lanes::Store> {
+    /// The kind whose lost shares are refilled from the store.
+    fn as_lanes(&mut self) -> Option<&mut LanesCore> {
         None
     }
 
-    /// The one kind that keeps pieces and undo records, and so can be repaired.
+    /// The kind whose lost shares are adopted from pieces.
     fn as_paged(&mut self) -> Option<&mut PagedCore> {
         None
     }

@@ -181,6 +181,14 @@ impl Loaded {
         }
     }
 
+    /// The store that [`Shape::Lanes`] has made.
+    pub fn into_store(self) -> Store {
+        match self {
+            Self::Lanes(store) => store,
+            Self::Paged(_) => unreachable!("it was read into lanes"),
+        }
+    }
+
     /// The graph that [`Shape::Paged`] has made.
     pub fn into_graph(self) -> Graph {
         match self {

@@ -108,6 +108,8 @@ pub enum Channel {
     Pieces,
     /// The ids of new mirrors whose values are all zeros.
     Zeros(u8),
+    /// The places of refilled vertices and of their neighbours, for the workers that mirror them.
+    Border,
 }
 
 impl Channel {
@@ -128,6 +130,7 @@ impl Channel {
             | Self::MigratedState(_)
             | Self::MigratedEligibility
             | Self::Totals(_)
+            | Self::Border
             | Self::BucketRows
             | Self::History
             | Self::PartitioningLengths

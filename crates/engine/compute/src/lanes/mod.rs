@@ -1,11 +1,13 @@
 //! The core in which a worker's vertices are split among lanes, which threads run side by side.
 //!
 //! [`LanesCore`] puts it together. [`apply`] changes the graph and knows no program, [`rounds`] brings the programs up to
-//! date with those changes, [`moves`] takes vertices to other workers, and [`saved`] holds the graph still for readers.
+//! date with those changes, [`moves`] takes vertices to other workers, [`saved`] holds the graph still for readers,
+//! and [`refill`] makes good the loss of workers.
 
 pub mod apply;
 pub mod common;
 pub mod moves;
+pub mod refill;
 pub mod rounds;
 pub mod saved;
 
@@ -22,6 +24,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Digests, PinId, ProgramSet, Summary};
 
 use self::apply::Shard;
+use self::refill::{Loss, Refill};
 use self::rounds::Programs;
 use self::saved::Upkeep;
 use crate::cores::{Base, Core, CoreMaker, Holding, Saveable};
@@ -52,6 +55,44 @@ impl LanesCore {
             migrator: Migrator::new(maker.policy_for::<Store>(peers, |policy| policy)).remembering(&maker.last_plan),
             migration: Migration::default(),
         }
+    }
+
+    /// Stream time.
+    pub fn now(&self) -> Time {
+        self.shard.store().now()
+    }
+
+    /// Takes the graph out, for the next epoch.
+    pub fn take_shard(&mut self, peers: &Peers) -> Shard {
+        std::mem::replace(&mut self.shard, Shard::empty(peers))
+    }
+
+    /// Makes the present state the one to which [`LanesCore::undo`] goes back.
+    pub fn settle(&mut self, peers: &Peers) {
+        self.shard.settle();
+        self.programs.settle(peers.memory());
+        self.migrator.settle();
+    }
+
+    /// Takes the graph back to the state that was last settled, wherever the work since then was dropped. Programs that
+    /// cannot go back are left for [`LanesCore::refill`] to start anew.
+    pub fn undo(&mut self, peers: &Peers) -> Result<(), EpochError> {
+        if !self.shard.undo()? || self.programs.undo().is_err() {
+            self.programs = Programs::default();
+        }
+        self.migrator.undo(self.maker.policy_for::<Store>(peers, |policy| policy));
+        self.migration = Migration::default();
+        Ok(())
+    }
+
+    /// Does this worker's part of a [refill](refill::refill). It has just been undone, or made of a lost share.
+    pub async fn refill(&mut self, peers: &mut Peers, loss: &Loss, orphans: Vec<Store>) -> Result<Refill, EpochError> {
+        let Self { maker, shard, programs, migrator, .. } = self;
+        migrator.begin_term(peers.epoch(), || maker.policy_for::<Store>(peers, |policy| policy));
+        let start = |peers: &Peers| Ok(Programs::new(&maker.catalog, &peers.epoch().settings.programs, peers)?);
+        let refill = refill::refill(peers, loss, (shard, programs), orphans, start).await?;
+        self.migration = Migration { arrived: refill.adopted.clone(), ..Migration::default() };
+        Ok(refill)
     }
 }
 
@@ -261,12 +302,12 @@ impl Core for LanesCore {
         self.programs.hand_over(peers, outbox);
     }
 
-    fn take_store(&mut self, peers: &Peers) -> Option<Store> {
-        Some(std::mem::replace(&mut self.shard, Shard::empty(peers)).into_store())
-    }
-
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.shard.take_over(inbox)?;
         self.programs.take_over(inbox)
+    }
+
+    fn as_lanes(&mut self) -> Option<&mut LanesCore> {
+        Some(self)
     }
 }

@@ -12,7 +12,7 @@ use tidewater_model::Rank;
 use tidewater_placement::{LoadReport, MigrationStep, STEP_LOAD};
 use tidewater_protocol::epoch::Epoch;
 
-use self::order::LeavingOrder;
+pub(crate) use self::order::LeavingOrder;
 use super::MovableGraph;
 
 /// One draining worker's progress.

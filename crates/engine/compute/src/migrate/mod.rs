@@ -17,6 +17,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 
 use self::evacuation::Evacuation;
+pub(crate) use self::evacuation::LeavingOrder;
 pub use self::movable::{Movable, MovableGraph};
 pub use self::rebuild::LastPlan;
 use self::rebuild::Rebuilder;

@@ -6,7 +6,8 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use tidewater_model::{Activity, MarkNote};
 
 use super::Lane;
-use crate::{Slot, StoredActivity, ensure_parity, fetch_bytes};
+use crate::arena::Arena;
+use crate::{Head, Slot, StoredActivity, ensure_parity, fetch_bytes};
 
 const CRC_BYTES: usize = size_of::<u32>();
 /// The processor fetches the rest of a longer activity unasked.
@@ -17,6 +18,15 @@ const FETCHED_BYTES_MAX: usize = 768;
 pub(super) fn block_words(stored_bytes: usize) -> usize {
     let words = if stored_bytes == 0 { 0 } else { (CRC_BYTES + stored_bytes).div_ceil(size_of::<u64>()) };
     words.next_multiple_of(if words <= 16 { 1 } else { 1 << (words.ilog2() - 3) })
+}
+
+/// What a head's vertex has stored.
+#[inline(always)]
+pub(super) fn unchecked<'a>(activities: &'a Arena<u64>, head: &Head) -> &'a [u8] {
+    if !head.has_stored() {
+        return &[];
+    }
+    &cast_slice(activities.from(head.addresses[1]))[CRC_BYTES..][..head.stored_bytes as usize]
 }
 
 impl Lane {
@@ -65,6 +75,7 @@ impl Lane {
         assert!(head.is_owned(), "only an owned vertex has an activity");
         assert!(bytes.len() <= StoredActivity::BYTES_MAX, "an activity is bounded");
         self.before_stored_changes(slot);
+        self.record_stored(slot);
         let (old_words, words) = (block_words(head.stored_bytes as usize), block_words(bytes.len()));
         let mut address = head.addresses[1];
         if words != old_words {

@@ -123,6 +123,7 @@ impl Lane {
         self.check_at(slot, at);
         self.before_ties_change(slot);
         let (old, is_windowed) = (self.ties(slot).get(at), self.window.is_some());
+        self.record_calls(slot, old);
         let edited = match edit.apply_to_light(old, is_windowed) {
             Some(tie) => Edited { tie, before: old.light_weights(is_windowed), after: tie.light_weights(is_windowed) },
             None => self.edit_in_full(slot, old, edit),

@@ -9,7 +9,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::Lane;
+use super::{Lane, Record};
 use crate::head::LONG;
 use crate::long::LongList;
 use crate::patch::{DISTANCE_MAX, change_of_crc};
@@ -132,6 +132,7 @@ impl Lane {
         let (head, tie) = (*self.head(slot), Tie { other, made: 0, meta: bits & Tie::BITS });
         assert!(head.is_owned(), "only an owned vertex has ties");
         self.before_ties_change(slot);
+        self.undo.record(|| Record::Pushed { slot, other });
         if usize::from(head.length) == Head::SHORT_MAX {
             self.check(slot);
             self.make_long(slot, LongList::of(self.ties(slot).iter(), self.degrees(slot)));
@@ -155,7 +156,8 @@ impl Lane {
             self.edit_calls(slot, at, super::Edit::Set(EdgePair::default()));
         }
         self.before_ties_change(slot);
-        let head = *self.head(slot);
+        let (head, tie) = (*self.head(slot), self.ties(slot).get(at));
+        self.undo.record(|| Record::Removed { slot, tie });
         if head.is_long() {
             self.longs.resize(head.addresses[0], |long| long.remove(at));
             if self.longs.get(head.addresses[0]).len() <= LONG_MIN {
@@ -207,6 +209,7 @@ impl Lane {
         assert!(self.head(slot).is_owned(), "only an owned vertex has ties");
         self.before_ties_change(slot);
         self.check(slot);
+        self.record_ties(slot);
         let heavy = Vec::from_iter(self.ties(slot).iter().filter(|tie| tie.is_heavy()));
         heavy.into_iter().for_each(|tie| self.heavy.remove(slot, tie.other));
         self.drop_list(slot);
@@ -278,6 +281,10 @@ impl Lane {
 
     #[inline(always)]
     fn edit_meta(&mut self, slot: Slot, at: usize, mask: u16, bits: u16) {
+        if self.undo.has_derived() {
+            let tie = self.ties(slot).get(at);
+            self.undo.record(|| Record::Meta { slot, tie });
+        }
         let head = self.head(slot);
         if head.is_long() {
             let long = self.longs.get_mut(head.addresses[0]);

@@ -3,8 +3,8 @@
 //! This is how a change to a mirror's value finds the vertices that read it. Most mirrors have one or two, which fit in
 //! the head. More are a block of a CRC and their slots, and hundreds are a long list of ties without calls.
 
-use super::Lane;
 use super::lists::{LONG_MIN, crc_of_words, is_too_roomy, replace_word, room_for};
+use super::{Lane, Record};
 use crate::long::LongList;
 use crate::patch::change_of_crc;
 use crate::{Degrees, Head, Slot, Tie};
@@ -34,6 +34,7 @@ impl Lane {
         let length = usize::from(head.length);
         assert!(head.is_used() && !head.is_owned(), "only a mirror has such a list");
         debug_assert!(head.is_long() || !self.tied(mirror).contains(&owned));
+        self.undo.record(|| Record::Link { mirror, owned, was_tied: false });
         if head.is_long() {
             self.longs.resize(head.addresses[0], |long| long.push(without_calls(owned)));
         } else if length < usize::from(head.room).max(IN_HEAD_MAX) {
@@ -41,7 +42,7 @@ impl Lane {
             self.edit_head(mirror, |head| head.length += 1);
         } else {
             self.check(mirror);
-            self.set_tied(mirror, &[self.tied(mirror), &[owned]].concat());
+            self.write_tied(mirror, &[self.tied(mirror), &[owned]].concat());
         }
     }
 
@@ -58,10 +59,11 @@ impl Lane {
             self.put_tied(mirror, at, tied[tied.len() - 1]);
             self.edit_head(mirror, |head| head.length -= 1);
         }
+        self.undo.record(|| Record::Link { mirror, owned, was_tied: true });
         let length = self.tied(mirror).len();
         if if head.is_long() { length <= LONG_MIN } else { head.room > 0 && is_too_roomy(length, head.room.into()) } {
             self.check(mirror);
-            self.set_tied(mirror, &Vec::from(self.tied(mirror)));
+            self.write_tied(mirror, &Vec::from(self.tied(mirror)));
         }
         true
     }
@@ -69,6 +71,19 @@ impl Lane {
     /// Replaces them all.
     pub fn set_tied(&mut self, mirror: Slot, tied: &[Slot]) {
         assert!(self.head(mirror).is_used() && !self.head(mirror).is_owned(), "only a mirror has such a list");
+        self.record_tied(mirror);
+        self.write_tied(mirror, tied);
+    }
+
+    /// Leaves a mirror without a list.
+    pub(super) fn drop_tied(&mut self, mirror: Slot) {
+        if !self.tied(mirror).is_empty() {
+            self.record_tied(mirror);
+        }
+        self.drop_list(mirror);
+    }
+
+    fn write_tied(&mut self, mirror: Slot, tied: &[Slot]) {
         if tied.len() > Head::SHORT_MAX {
             return self.make_long(mirror, LongList::of(tied.iter().copied().map(without_calls), Degrees::default()));
         }

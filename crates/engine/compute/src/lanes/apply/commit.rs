@@ -12,6 +12,7 @@ impl Shard {
     /// Has every vertex count as new in this superstep, for a full run. Counts of common neighbours and the ties' bits
     /// for zeros are then for the programs to make anew.
     pub fn regard_all_as_created(&mut self) {
+        self.stop_recording_derived();
         self.sweep();
         self.changes.fill_with(|| Changes { is_everything: true, ..Changes::default() });
         self.is_concluded = false;

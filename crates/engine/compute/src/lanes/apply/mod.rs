@@ -10,6 +10,7 @@ mod expiry;
 mod ledger;
 #[cfg(test)]
 pub(super) mod tests;
+mod undo;
 mod updates;
 mod waves;
 mod wheel;
@@ -30,6 +31,7 @@ use tidewater_protocol::results::WorkerReport;
 pub use self::changes::{Changes, TieEdit};
 pub(super) use self::editor::Editor;
 pub(super) use self::ledger::Ledger;
+use self::undo::Settled;
 use self::waves::Mails;
 use crate::directory::{Checksums, Directory, Now, post_conditions};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -39,6 +41,8 @@ use crate::sorting::{in_stages, recycle};
 pub(super) const EXISTED: u16 = flag::APPLY[0];
 /// That of one which is leaving or arriving in this very call.
 pub(super) const MOVING: u16 = flag::APPLY[1];
+/// That of a vertex, owned or mirrored, that is being [refilled](super::refill).
+pub(super) const REFILLED: u16 = flag::APPLY[2];
 
 /// An owned vertex has gained or lost its tie with a mirror.
 #[derive(Clone, Copy)]
@@ -88,6 +92,7 @@ pub struct Shard {
     mails: Option<Mails>,
     /// The numbers of this superstep's conditional marks that have taken effect here.
     met_conditions: Vec<u32>,
+    settled: Option<Settled>,
 }
 
 impl Shard {
@@ -99,11 +104,12 @@ impl Shard {
 
     /// Counts a store that has been loaded or kept, with its mirrors' lists. No home knows of its vertices until
     /// [`Shard::build_directory`].
-    pub fn new(peers: &Peers, store: Store) -> Self {
+    pub fn new(peers: &Peers, mut store: Store) -> Self {
         let lanes = peers.lanes().clone();
         assert_eq!(store.rank(), peers.rank(), "a worker has a store of its own");
+        store.lanes_mut().iter_mut().for_each(|lane| lane.settle(0));
         let mut shard = Self {
-            ledgers: lanes.map(0..lanes.count(), |lane, _| count(&store, lane)),
+            ledgers: Vec::new(),
             directory: Directory::new(peers.epoch(), peers.rank(), &lanes),
             memory: peers.memory().clone(),
             changes: (0..lanes.count()).map(|_| Changes::default()).collect(),
@@ -112,15 +118,23 @@ impl Shard {
             links: Post::new(&lanes),
             mails: None,
             met_conditions: Vec::new(),
+            settled: None,
             store,
             lanes,
         };
-        shard.edit_all(|Editor { lane, .. }| {
+        shard.recount();
+        shard
+    }
+
+    /// Makes the ledgers and the flags anew, from a store that has been committed.
+    fn recount(&mut self) {
+        self.ledgers.clear();
+        self.ledgers = self.lanes.map(0..self.lanes.count(), |lane, _| count(&self.store, lane));
+        self.lanes.each(self.store.lanes_mut(), |_, lane| {
             for slot in Vec::from_iter(lane.slots()) {
-                lane.set_flags(slot, EXISTED | MOVING, if lane.exists(slot) { EXISTED } else { 0 });
+                lane.set_flags(slot, EXISTED | MOVING | REFILLED, if lane.exists(slot) { EXISTED } else { 0 });
             }
         });
-        shard
     }
 
     /// Tells every vertex's home where it is.
@@ -136,7 +150,12 @@ impl Shard {
             buffers
         });
         outbox.post_all(Channel::Places, places);
-        self.directory.absorb(Channel::Places, &peers.exchange(outbox).await?)
+        self.absorb_entries(&peers.exchange(outbox).await?)
+    }
+
+    /// Takes in, as a home, the places that have been sent for its directory.
+    pub(super) fn absorb_entries(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.directory.absorb(Channel::Places, inbox)
     }
 
     /// The vertices and their mirrors.
@@ -255,7 +274,7 @@ impl Shard {
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         // This sets the clock of a worker that has just joined.
         self.store.set_now(inbox.sum::<Now>().0 as Time);
-        self.directory.absorb(Channel::Places, inbox)
+        self.absorb_entries(inbox)
     }
 
     /// Runs a phase in which each lane edits itself, with an item of its own. The journal and the mirrors' lists are up

@@ -99,6 +99,20 @@ pub(super) fn settle(slot: Slot, lane: &mut Lane) {
     set(lane, slot, Presence::of(is, is));
 }
 
+/// Has refilled vertices pass for eligible, as new ones do, until they are [classified](classify).
+pub(super) fn forget(slots: &[Slot], lane: &mut Lane) {
+    slots.iter().for_each(|&slot| set(lane, slot, Presence::Kept));
+}
+
+/// Tells workers of those of some vertices that are not eligible.
+pub(super) fn tell(readers: &[(Slot, Rank)], lane: &Lane) -> SendBuffers {
+    let mut buffers = SendBuffers::default();
+    for &(slot, rank) in readers.iter().filter(|it| eligibility(lane, it.0) == Presence::Never) {
+        buffers.write_plain(rank, &Keyed { id: lane.id(slot), data: Presence::Never as u8 });
+    }
+    buffers
+}
+
 /// For the new owners of some vertices: those of them and of their neighbours that are not eligible.
 pub(super) fn pack(departing: &[Slot], store: &Store) -> SendBuffers {
     let mut buffers = SendBuffers::default();

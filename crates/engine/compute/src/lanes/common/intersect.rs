@@ -12,6 +12,7 @@ use tidewater_protocol::error::EpochError;
 
 use super::eligibility::eligibility;
 use crate::exchange::SendBuffers;
+use crate::lanes::apply::REFILLED;
 use crate::lanes::rounds::phases::{CheckedHeads, known};
 use crate::rounds::common::Presence;
 use crate::sorting::staged;
@@ -30,6 +31,8 @@ pub(super) struct View<'a> {
     pub store: &'a Store,
     /// Every tie is new then.
     pub is_full_run: bool,
+    /// Whether that run is a refill's, which counts only for the pairs of two refilled vertices.
+    pub is_refill: bool,
 }
 
 impl View<'_> {
@@ -41,6 +44,11 @@ impl View<'_> {
     #[inline(always)]
     fn eligibility(self, slot: Slot) -> Presence {
         eligibility(self.store.lane(slot), slot)
+    }
+
+    #[inline(always)]
+    fn includes(self, slot: Slot) -> bool {
+        !self.is_refill || self.store.head(slot).has(REFILLED)
     }
 
     /// A full run reads neither the weights nor the bits of a receiver's ties.
@@ -141,7 +149,7 @@ impl Lists {
             let place = store.lane(receiver).place(receiver);
             // A mirror passes for what it was until its owner is heard, so the receiver has the last word.
             let is_first = || view.precedes(sender, receiver, place) && view.eligibility(receiver) == Presence::Kept;
-            if !eligible.has_changed() && !is_first() {
+            if !eligible.has_changed() && !is_first() || !view.includes(receiver) {
                 continue;
             }
             if place.owner() == store.rank() {
@@ -164,8 +172,9 @@ impl Lists {
     }
 
     /// Adds the lists that another worker has sent.
-    pub(super) fn read(&mut self, message: &[u8], store: &Store) -> Result<(), EpochError> {
+    pub(super) fn read(&mut self, message: &[u8], view: View) -> Result<(), EpochError> {
         const MALFORMED: FormatError = FormatError::Malformed("list of neighbours");
+        let store = view.store;
         let items: &[Listed] = bytemuck::try_cast_slice(message).map_err(|_| MALFORMED)?;
         let mut found = Vec::with_capacity(items.len());
         for [far, near, now] in staged(items, 12) {
@@ -182,7 +191,7 @@ impl Lists {
             for (other, presence) in neighbours.iter().filter_map(|it| Some((it.0?, Presence::from_bits(it.1)))) {
                 self.slots.push(other);
                 self.presences.push(presence);
-                if presence.has_changed() && store.lane(other).head(other).is_owned() {
+                if presence.has_changed() && store.lane(other).head(other).is_owned() && view.includes(other) {
                     self.pairs.push(Pair { sender, receiver: other, presence, list: 0..0 });
                 }
             }

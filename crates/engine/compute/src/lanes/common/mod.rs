@@ -16,7 +16,7 @@ mod intersect;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::izip;
-use tidewater_host::{Lanes, Post};
+use tidewater_host::{Lanes, Mail, Post};
 use tidewater_lanes::{Lane, Slot, Store};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{TRIANGLE_DEGREE_MAX, TriangleLimit};
@@ -24,7 +24,8 @@ use tidewater_protocol::error::EpochError;
 
 use self::eligibility::eligibility;
 use self::intersect::{Difference, Intersector, Lists, View};
-use super::apply::{Changes, Shard, TieEdit};
+use super::apply::{Shard, TieEdit};
+use super::refill::Refilled;
 use super::rounds::phases::{CheckedHeads, known, mail_of, runner};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::rounds::common::Presence;
@@ -42,6 +43,7 @@ pub(super) struct CommonNeighbours {
 /// A superstep's counting, between two of its exchanges.
 pub(super) struct Counting {
     is_full_run: bool,
+    is_refill: bool,
     /// How many neighbours a lane looks at for one exchange.
     work_max: usize,
     by_lane: Vec<LaneCounting>,
@@ -99,19 +101,62 @@ impl CommonNeighbours {
 
     /// Adds to an exchange that others have a use for too. Its inbox must go to [`CommonNeighbours::absorb`].
     pub(super) fn begin(&self, peers: &Peers, shard: &mut Shard, outbox: &mut Outbox) -> Counting {
-        let is_full_run = shard.is_everything();
+        self.begin_among(None, peers, shard, outbox)
+    }
+
+    /// The same for a refill. A tie with a vertex that was not lost gets the count that its other end has kept.
+    pub(super) fn begin_refill(
+        &self,
+        peers: &Peers,
+        shard: &mut Shard,
+        refilled: &Refilled,
+        outbox: &mut Outbox,
+    ) -> Counting {
+        self.lanes.each(shard.store_mut().lanes_mut(), |own, lane| eligibility::forget(&refilled.vertices[own], lane));
+        let mut counting = self.begin_among(Some(&refilled.vertices), peers, shard, outbox);
+        let store = shard.store();
+        let sent = self.lanes.map(izip!(store.lanes(), counting.differences.senders()), |own, (lane, mail)| {
+            let mut remote = SendBuffers::default();
+            for [far, near, now] in staged(&refilled.border[own], 8) {
+                far.inspect(|it| lane.fetch_head(it.0));
+                near.inspect(|it| lane.fetch_ties(it.0));
+                let Some(&(other, slot)) = now else { continue };
+                let at = lane.find_tie(other, slot).inspect(|&at| lane.check_at(other, at));
+                let change = at.map_or(0, |at| lane.ties(other).get(at).common());
+                if change > 0 {
+                    send(Difference { slot, other, change }, store, mail, &mut remote);
+                }
+            }
+            (remote, eligibility::tell(&refilled.readers[own], lane))
+        });
+        for (remote, notices) in sent {
+            outbox.post(Channel::Common, remote);
+            outbox.post(Channel::Crossings, notices);
+        }
+        counting
+    }
+
+    /// `refilled` are, by lane, the only vertices whose pairs count, if this is a refill.
+    fn begin_among(
+        &self,
+        refilled: Option<&[Vec<Slot>]>,
+        peers: &Peers,
+        shard: &mut Shard,
+        outbox: &mut Outbox,
+    ) -> Counting {
+        let (is_full_run, is_refill) = (shard.is_everything() || refilled.is_some(), refilled.is_some());
         let work_max = peers.epoch().settings.limits.instalment_bytes_max / NEIGHBOUR_BYTES / self.lanes.count();
         let work_max = work_max.max(TRIANGLE_DEGREE_MAX);
         let (store, changes) = shard.parts_mut();
-        let runner = runner(&self.lanes, changes.iter().map(|changes| changes.touched.len()).sum());
-        let crossed = runner.map(izip!(store.lanes_mut(), changes), |_, (lane, changes)| {
-            eligibility::classify(self.limit, &changes.touched, lane, is_full_run)
-        });
+        let touched = |own: usize| refilled.map_or(&changes[own].touched, |refilled| &refilled[own]);
+        let runner = runner(&self.lanes, (0..changes.len()).map(|own| touched(own).len()).sum());
+        let crossed =
+            runner.map(store.lanes_mut(), |own, lane| eligibility::classify(self.limit, touched(own), lane, is_full_run));
 
-        let view = View { store, is_full_run };
-        let outputs = runner.map(izip!(store.lanes(), changes, crossed), |_, (lane, changes, crossed)| {
+        let view = View { store, is_full_run, is_refill };
+        let outputs = runner.map(izip!(store.lanes(), changes, crossed), |own, (lane, changes, crossed)| {
             let notices = eligibility::announce(store, lane, &crossed, &changes.ties);
-            let waiting = senders(view, lane, changes, &crossed);
+            let waiting = senders(view, lane, touched(own), &changes.ties, &crossed);
             let mut counting = LaneCounting { crossed, waiting, ..LaneCounting::default() };
             let sent = counting.take_turns(view, lane, work_max);
             (counting, notices, sent)
@@ -123,7 +168,7 @@ impl CommonNeighbours {
             outbox.add(Senders(count));
             by_lane.push(counting);
         }
-        Counting { is_full_run, work_max, by_lane, differences: Post::new(&self.lanes) }
+        Counting { is_full_run, is_refill, work_max, by_lane, differences: Post::new(&self.lanes) }
     }
 
     /// Takes in who has crossed the limit, and the differences that have been found so far.
@@ -171,26 +216,18 @@ impl CommonNeighbours {
         inbox: &Inbox,
         outbox: &mut Outbox,
     ) -> Result<(), EpochError> {
-        let Counting { is_full_run, work_max, by_lane, differences } = counting;
-        let view = View { store, is_full_run: *is_full_run };
+        let Counting { is_full_run, is_refill, work_max, by_lane, differences } = counting;
+        let view = View { store, is_full_run: *is_full_run, is_refill: *is_refill };
         let count = inbox.bytes(Channel::Neighbours) as usize / NEIGHBOUR_BYTES
             + by_lane.iter().map(|it| it.lists.neighbour_count() + it.waiting.len()).sum::<usize>();
         let items = izip!(by_lane, store.lanes(), differences.senders());
         let outputs = runner(&self.lanes, count / 4).map(items, |own, (counting, lane, mail)| {
             let mut lists = std::mem::take(&mut counting.lists);
             for (_, message) in inbox.shared_messages(Channel::Neighbours, &self.lanes, own) {
-                lists.read(message, store)?;
+                lists.read(message, view)?;
             }
             let mut remote = SendBuffers::default();
-            Intersector::new(view).intersect_all(&lists, |Difference { slot, other, change }| {
-                let (lane, place) = (store.lane(slot), store.lane(slot).place(slot));
-                if place.owner() == store.rank() {
-                    mail.send(store.layout().lane_of(slot), Difference { slot, other, change });
-                } else {
-                    let (id, other) = (lane.id(slot), store.lane(other).id(other));
-                    remote.write_plain(place.owner(), &RemoteDifference { id, other, change });
-                }
-            });
+            Intersector::new(view).intersect_all(&lists, |difference| send(difference, store, mail, &mut remote));
             Ok::<_, EpochError>((remote, counting.take_turns(view, lane, *work_max)))
         });
         for output in outputs {
@@ -239,17 +276,30 @@ impl LaneCounting {
     }
 }
 
+/// Addresses a difference to the lane or the worker that has its vertex.
+#[inline(always)]
+fn send(difference: Difference, store: &Store, mail: &mut Mail<Difference>, remote: &mut SendBuffers) {
+    let Difference { slot, other, change } = difference;
+    let (lane, place) = (store.lane(slot), store.lane(slot).place(slot));
+    if place.owner() == store.rank() {
+        mail.send(store.layout().lane_of(slot), difference);
+    } else {
+        let (id, other) = (lane.id(slot), store.lane(other).id(other));
+        remote.write_plain(place.owner(), &RemoteDifference { id, other, change });
+    }
+}
+
 /// The vertices of a lane that may be the sender for some pair, each once.
-fn senders(view: View, lane: &Lane, changes: &Changes, crossed: &[Slot]) -> Vec<Slot> {
+fn senders(view: View, lane: &Lane, touched: &[Slot], edits: &[TieEdit], crossed: &[Slot]) -> Vec<Slot> {
     if view.is_full_run {
-        return changes.touched.iter().copied().filter(|&slot| eligibility(lane, slot) == Presence::Kept).collect();
+        return touched.iter().copied().filter(|&slot| eligibility(lane, slot) == Presence::Kept).collect();
     }
     // A hub had too many neighbours when the superstep began, so it is either no corner or the sender.
     let may_be_task = |edit: &&TieEdit| {
         let is_reshaped = edit.before == Weights::default() || edit.after == Weights::default();
         is_reshaped && !edit.other_place.is_hub() && view.precedes(edit.slot, edit.other, edit.other_place)
     };
-    let mut senders = Vec::from_iter(changes.ties.iter().filter(may_be_task).map(|edit| edit.slot));
+    let mut senders = Vec::from_iter(edits.iter().filter(may_be_task).map(|edit| edit.slot));
     senders.extend(crossed);
     senders.sort_unstable();
     senders.dedup();

@@ -19,15 +19,16 @@ pub(crate) mod tests;
 use std::ops::Range;
 
 use tidewater_lanes::check::CrcHasher;
-use tidewater_lanes::{Slot, Store};
+use tidewater_lanes::{CannotUndo, Lane, Slot, Store, UndoStep};
 use tidewater_programs::{Schema, TriangleLimit};
 use tidewater_protocol::error::EpochError;
 
 pub(crate) use self::by_slots::BySlots;
 pub(crate) use self::fixed::Fixed;
 pub use self::programs::Programs;
-use super::apply::{Changes, Shard};
+use super::apply::{Changes, REFILLED, Shard};
 use super::common::Recount;
+use super::refill::Refilled;
 use crate::exchange::{Inbox, Outbox, Peers};
 use crate::rounds::open_ended::Effort;
 use crate::rounds::{HandsetUsers, Publication};
@@ -39,6 +40,38 @@ pub(crate) struct Step {
     round: usize,
     /// In a full run, the numbers within each lane of the vertices that are computed.
     slice: Option<Range<usize>>,
+    /// Whether that run is a refill's, which leaves out all vertices but the refilled ones.
+    is_refill: bool,
+}
+
+impl Step {
+    /// One of an ordinary superstep.
+    fn of_changes(round: usize) -> Self {
+        Self { round, slice: None, is_refill: false }
+    }
+
+    /// Whether a vertex or a mirror has a part in it.
+    #[inline(always)]
+    fn includes(&self, lane: &Lane, slot: Slot) -> bool {
+        !self.is_refill || lane.head(slot).has(REFILLED)
+    }
+}
+
+/// A program's state that can be undone, and computed for refilled vertices alone.
+pub(crate) trait Refillable {
+    fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo>;
+
+    /// Before the rounds: sends what the refilled vertices read of the others, and what lost homes knew of those.
+    fn send_border(&mut self, refilled: &Refilled, store: &Store, outbox: &mut Outbox);
+
+    /// Takes in what [`Refillable::send_border`] sent.
+    fn absorb_border(&mut self, refilled: &Refilled, store: &mut Store, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// After the rounds: sends the members of the groups whose homes were lost, and the checksum of all outcomes.
+    fn send_outcomes(&mut self, refilled: &Refilled, store: &Store, outbox: &mut Outbox);
+
+    /// Takes in what [`Refillable::send_outcomes`] sent. It fails unless the outcomes are the settled ones.
+    fn absorb_outcomes(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
 }
 
 /// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
@@ -131,6 +164,11 @@ pub(crate) trait Computation: Send {
 
     /// Takes in what [`Computation::hand_over`] sent. A worker that has just joined has had nothing else.
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// `None` for a program that converges or counts triangles.
+    fn refillable(&mut self) -> Option<&mut dyn Refillable> {
+        None
+    }
 
     /// Hashes all that stays the same from one superstep to the next.
     fn hash_settings(&self, state: &mut CrcHasher);

@@ -6,18 +6,20 @@ use itertools::Itertools;
 use tidewater_host::Lanes;
 use tidewater_lanes::check::CrcHasher;
 use tidewater_lanes::ensure_parity;
-use tidewater_lanes::{Slot, Store, Tie, flag};
+use tidewater_lanes::{CannotUndo, Slot, Store, Tie, UndoStep, flag};
 use tidewater_programs::{ProgramSpec, Schema};
 use tidewater_protocol::error::{CatalogError, EpochError};
+use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::ProgramSet;
 
 use super::hubs::{self, Reclassified};
 use super::phases::containing;
-use super::{Computation, Step};
+use super::{Computation, Refillable, Step};
 use crate::exchange::{Channel, Inbox, Outbox, Peers};
 use crate::lanes::apply::Shard;
 use crate::lanes::common::{CommonNeighbours, Counting};
 use crate::lanes::moves::Cargo;
+use crate::lanes::refill::Refilled;
 use crate::rounds::handsets::ReportedUses;
 use crate::rounds::hubs::Demotions;
 use crate::rounds::open_ended::{Allowance, Effort};
@@ -36,6 +38,7 @@ pub struct Programs {
     /// Of the programs' settings and models, as they were made.
     settings_crc: CrcHasher,
     allowance: Allowance,
+    is_started: bool,
 }
 
 impl Programs {
@@ -50,6 +53,7 @@ impl Programs {
             computations: Computations::new(computations),
             switched_off,
             allowance: Allowance::default(),
+            is_started: true,
             common: limit.map(|limit| CommonNeighbours::new(limit, peers.lanes())),
         })
     }
@@ -67,7 +71,7 @@ impl Programs {
             self.run_changes(peers, shard).await?;
         }
         // No fixed round is left, so the other programs do nothing in these exchanges.
-        let beyond = Step { round: self.last_round() + 1, slice: Some(0..vertices / peers.lanes().count()) };
+        let beyond = Step { round: self.last_round() + 1, slice: Some(0..vertices / peers.lanes().count()), is_refill: false };
         for exchanges in 0.. {
             Allowance::ensure_histories_fit(self.efforts(), peers.memory())?;
             self.allowance.ensure_scores_go_on(self.efforts(), exchanges)?;
@@ -84,6 +88,51 @@ impl Programs {
         }
         self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
         Ok(results)
+    }
+
+    /// Makes the present state the one to which [`Programs::undo`] goes back. No superstep may be under way.
+    pub fn settle(&mut self, memory: &MemoryGuard) {
+        let is_refillable = self.computations.unwatched().iter_mut().all(|it| it.refillable().is_some());
+        let step = UndoStep::Settle { bytes_max: if is_refillable { memory.undo_bytes_max() } else { 0 } };
+        let step = step.shared_by(self.computations.len());
+        self.refillables().for_each(|program| program.undo_step(step).expect("only undoing can fail"));
+    }
+
+    /// Goes back to the state that was last settled, wherever the work since then was dropped.
+    pub fn undo(&mut self) -> Result<(), CannotUndo> {
+        let mut programs = self.computations.unwatched().iter_mut().map(|it| it.refillable());
+        programs.try_for_each(|program| program.ok_or(CannotUndo::Program)?.undo_step(UndoStep::Undo))
+    }
+
+    /// Whether these were made by [`Programs::new`], and are not the default.
+    pub fn is_started(&self) -> bool {
+        self.is_started
+    }
+
+    /// Computes the vertices that have been refilled, and nothing else. No result changes, so none is returned.
+    pub(in crate::lanes) async fn refill(
+        &mut self,
+        peers: &mut Peers,
+        shard: &mut Shard,
+        refilled: &Refilled<'_>,
+    ) -> Result<(), EpochError> {
+        let mut outbox = Outbox::default();
+        self.refillables().for_each(|program| program.send_border(refilled, shard.store(), &mut outbox));
+        let counting = self.common.as_mut().map(|common| common.begin_refill(peers, shard, refilled, &mut outbox));
+        let inbox = shard.store().serving(peers.exchange_in_bulk(outbox)).await?;
+        self.refillables().try_for_each(|program| program.absorb_border(refilled, shard.store_mut(), &inbox))?;
+        self.count_in_full(counting, inbox, peers, shard).await?;
+        self.run_in_slices(true, peers, shard).await?;
+
+        let mut outbox = Outbox::default();
+        self.refillables().for_each(|program| program.send_outcomes(refilled, shard.store(), &mut outbox));
+        let inbox = shard.store().serving(peers.exchange_in_bulk(outbox)).await?;
+        self.refillables().try_for_each(|program| program.absorb_outcomes(&inbox))?;
+        self.computations.iter_mut().try_for_each(|mut computation| computation.finish(false).map(drop))
+    }
+
+    fn refillables(&mut self) -> impl Iterator<Item = &mut dyn Refillable> {
+        self.computations.unwatched().iter_mut().filter_map(|computation| computation.refillable())
     }
 
     /// About what they keep between them for each slot.
@@ -126,17 +175,17 @@ impl Programs {
         let mut outbox = hubs::announce(&demoted, peers.size());
         outbox.add(Demotions { count: demoted.len() as u64 });
         let counting = self.common.as_mut().map(|common| common.begin(peers, shard, &mut outbox));
-        self.step(&Step { round: 0, slice: None }, outbox, counting, peers, shard).await?;
+        self.step(&Step::of_changes(0), outbox, counting, peers, shard).await?;
         shard.sweep();
 
         let last = self.last_round();
         for round in 1..last {
-            self.step(&Step { round, slice: None }, Outbox::default(), None, peers, shard).await?;
+            self.step(&Step::of_changes(round), Outbox::default(), None, peers, shard).await?;
         }
 
         let mut outbox = hubs::announce(&promoted, peers.size());
         shard.post_vanished(&mut outbox);
-        self.step(&Step { round: last, slice: None }, outbox, None, peers, shard).await.map(drop)
+        self.step(&Step::of_changes(last), outbox, None, peers, shard).await.map(drop)
     }
 
     /// There are no values yet to keep in step, so it is settled first who the hubs are.
@@ -148,8 +197,20 @@ impl Programs {
         let mut outbox = hubs::announce(&[demoted, promoted].concat(), peers.size());
         shard.post_vanished(&mut outbox);
         let counting = self.common.as_mut().map(|common| common.begin(peers, shard, &mut outbox));
-        let mut inbox = shard.store().serving(peers.exchange(outbox)).await?;
+        let inbox = shard.store().serving(peers.exchange(outbox)).await?;
         shard.absorb_places(Channel::Places, &inbox)?;
+        self.count_in_full(counting, inbox, peers, shard).await?;
+        self.run_in_slices(false, peers, shard).await
+    }
+
+    /// Goes on with a counting of common neighbours that began in the exchange which brought `inbox`.
+    async fn count_in_full(
+        &mut self,
+        counting: Option<Counting>,
+        mut inbox: Inbox,
+        peers: &mut Peers,
+        shard: &mut Shard,
+    ) -> Result<(), EpochError> {
         if let Some((common, mut counting)) = self.common.as_mut().zip(counting) {
             common.absorb(&mut counting, shard.store_mut(), &inbox)?;
             while Counting::is_unfinished(&inbox) {
@@ -160,12 +221,16 @@ impl Programs {
             }
             common.end(counting, shard.store_mut());
         }
+        Ok(())
+    }
 
+    async fn run_in_slices(&mut self, is_refill: bool, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        let lanes = peers.lanes().clone();
         let slots = shard.store().lanes().iter().map(|lane| lane.heads().len()).max().unwrap_or(0);
         let length = slice_vertices(slots * lanes.count(), peers).div_ceil(lanes.count());
         for round in 0..=self.last_round() {
             for start in (0..).step_by(length) {
-                let (step, mut outbox) = (Step { round, slice: Some(start..start + length) }, Outbox::default());
+                let (step, mut outbox) = (Step { round, slice: Some(start..start + length), is_refill }, Outbox::default());
                 outbox.add(Waiting(slots.saturating_sub(start + length) as u64));
                 if self.step(&step, outbox, None, peers, shard).await? == 0 {
                     break;
@@ -187,7 +252,7 @@ impl Programs {
     ) -> Result<u64, EpochError> {
         self.allowance.ensure_scores_go_on(self.efforts(), 0)?;
         let vertices = step.slice.as_ref().map_or_else(|| shard.created_count(), |it| it.len() * peers.lanes().count());
-        let is_first = step.round == 0 && step.slice.as_ref().is_some_and(|slice| slice.start == 0);
+        let is_first = step.round == 0 && !step.is_refill && step.slice.as_ref().is_some_and(|slice| slice.start == 0);
         for mut computation in self.computations.iter_mut() {
             let new_slots = if is_first { u64::from(shard.store().slot_count()) } else { 0 };
             peers.memory().ensure_room_unless_small(new_slots * computation.table_bytes())?;

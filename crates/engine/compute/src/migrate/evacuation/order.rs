@@ -15,7 +15,7 @@ const SOCIAL_LOAD_MAX: u64 = 256;
 ///
 /// The graph changes between steps, which at worst misleads a score.
 #[derive(Default)]
-pub(super) struct LeavingOrder {
+pub(crate) struct LeavingOrder {
     scores: Vec<u8>,
     /// For each score, the vertices that have had it. Those that have been taken since are skipped.
     waiting: [Vec<Slot>; SCORE_MAX as usize],
@@ -25,7 +25,7 @@ pub(super) struct LeavingOrder {
 
 impl LeavingOrder {
     /// Each owned vertex at most once, and all of them in the end.
-    pub(super) fn step(&mut self, graph: &impl MovableGraph) -> impl Iterator<Item = Slot> {
+    pub(crate) fn step(&mut self, graph: &impl MovableGraph) -> impl Iterator<Item = Slot> {
         let Self { scores, waiting, next_slot } = self;
         let count = graph.slot_count();
         scores.resize(scores.len().max(count as usize), 0);

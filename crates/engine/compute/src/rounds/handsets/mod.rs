@@ -264,6 +264,13 @@ impl Handsets {
         self.absorb_answers(inbox).map(drop)
     }
 
+    /// Forgets the users that some workers owned, and tells nobody.
+    pub(crate) fn forget_users(&mut self, is_lost: impl Fn(Rank) -> bool) {
+        for ((handset, id), user) in Vec::from_iter(self.users.iter().filter(|(_, user)| is_lost(user.owner()))) {
+            self.store_use(Use { handset, id, user, has_ended: 1 });
+        }
+    }
+
     pub(crate) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         self.undo = std::mem::take(&mut self.undo).step(step, |record| match record {
             UndoRecord::Use(old) => self.store_use(old),

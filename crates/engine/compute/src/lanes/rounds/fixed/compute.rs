@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 
+use bytemuck::{Pod, bytes_of};
 use tidewater_lanes::{Eight, Lane, Slot, Store, Tie, Ties};
 use tidewater_model::VertexId;
+use tidewater_model::hash::checksum;
 use tidewater_programs::{Hubs, Program, Row, Totals, is_same};
 
 use super::context::{Context, Inputs, Own};
@@ -11,7 +13,7 @@ use super::messages::Sent;
 use super::records::{AMENDED, Digests, Record, Records, SHARES};
 use super::scatter::Changed;
 use super::values::{self, AllValues};
-use super::{Part, Rules, existing};
+use super::{Part, Rules, included};
 use crate::lanes::rounds::Step;
 use crate::lanes::rounds::phases::CheckedHeads;
 use crate::rounds::publication::PublicationWriter;
@@ -35,12 +37,12 @@ impl<P: Program> Part<P> {
         (store, number): (&Store, usize),
         (values, totals): (AllValues<P>, Totals),
     ) -> Sent {
-        let Self { records, digests, tallies, handsets, changed, amended, leavers, writer, .. } = self;
+        let Self { records, digests, tallies, handsets, changed, amended, leavers, scatter, writer, .. } = self;
         let (lane, round, is_full_run) = (&store.lanes()[number], step.round, step.slice.is_some());
         let mut due = records.take_due(round);
         if is_all {
             due.retain(|&slot| !lane.exists(slot));
-            due.extend(existing(lane, step.slice.clone().unwrap_or(0..lane.heads().len())));
+            due.extend(included(step, lane, step.slice.clone().unwrap_or(0..lane.heads().len())));
         }
         let inputs =
             &Inputs { rules, store, values, previous: round - 1, totals, tallies, handsets: handsets.as_ref() };
@@ -59,12 +61,12 @@ impl<P: Program> Part<P> {
             return sent;
         }
 
-        sent.leavers = std::mem::take(leavers);
+        (sent.leavers, sent.totals) = (std::mem::take(leavers), scatter.take_totals(round));
         for_each_vertex(inputs, &due, lane, records, digests, |vertex, record| {
             let (slot, new) = (vertex.own.slot, rules.program.finish(vertex));
             let old = (!is_full_run && !values.of(slot).is_created(slot)).then(|| record.outcome());
             record.set_outcome(new);
-            if !record.has(AMENDED) {
+            if !record.has(AMENDED) && !step.is_refill {
                 send_outcome(rules, vertex.own.head.id(), (old, new), writer, &mut sent);
             }
         });
@@ -201,6 +203,12 @@ fn find_loud<P: Program>(rules: &Rules<P>, (lane, slot): (&Lane, Slot), ties: Ti
     );
 }
 
+/// One vertex's share of the last round's totals, by which a refill knows that it has found the outcomes that were lost.
+#[inline]
+pub(super) fn outcome_checksum(id: VertexId, outcome: impl Pod) -> Totals {
+    [checksum(id, bytes_of(&outcome)), 0]
+}
+
 /// Sends an outcome that has changed to its group's home, or writes its row if it has no group.
 #[inline]
 fn send_outcome<P: Program>(
@@ -213,6 +221,8 @@ fn send_outcome<P: Program>(
     if old.is_some_and(|old| is_same(old, new)) {
         return;
     }
+    let [gone, come] = [old.map_or(0, |old| outcome_checksum(id, old)[0]), outcome_checksum(id, new)[0]];
+    sent.totals[0] = sent.totals[0].wrapping_sub(gone).wrapping_add(come);
     let group = program.group(new);
     if let Some(former) = old.and_then(|old| program.group(old)).filter(|&former| Some(former) != group) {
         sent.leavers.write_plain(homes.of_group(former), &Keyed { id, data: former });

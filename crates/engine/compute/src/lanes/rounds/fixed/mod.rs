@@ -27,6 +27,7 @@ mod context;
 mod messages;
 mod moves;
 mod records;
+mod refill;
 mod scatter;
 mod start;
 mod values;
@@ -43,12 +44,12 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 use self::changes::Notice;
-use self::messages::{Backfills, NewValue, NewVotes, ReceivedBackfills};
+use self::messages::{Backfills, NewValue, NewVotes, ReceivedBackfills, Sent};
 use self::records::{Digests, Records};
 use self::scatter::{Changed, Scatter, is_dense};
 use self::values::{AllValues, Values};
 use super::phases::{CheckedHeads, deliver, known_slots, mail_of, runner};
-use super::{Computation, Step};
+use super::{Computation, Refillable, Step};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::lanes::apply::{Changes, Shard};
 use crate::lanes::common::Recount;
@@ -66,8 +67,9 @@ pub(crate) struct Fixed<P: Program> {
     /// By lane. They are apart from the rest, since a lane reads all of them while it writes its own part.
     values: Vec<Values<P>>,
     parts: Vec<Part<P>>,
-    /// By round, over the whole graph.
+    /// By round, over the whole graph. The last round has the checksum of the outcomes here.
     totals: Vec<Checked<Totals, u32>>,
+    settled_totals: Vec<Checked<Totals, u32>>,
     notices: Post<Notice<P::Value>>,
     /// Whether the next round computes every vertex.
     is_dense: bool,
@@ -155,7 +157,8 @@ impl<P: Program> Fixed<P> {
             lanes: lanes.clone(),
             values: (0..lanes.count()).map(|_| Values::new(layout, rounds)).collect(),
             parts: (0..lanes.count()).map(part).collect(),
-            totals: vec![Checked::default(); rounds],
+            totals: vec![Checked::default(); rounds + 1],
+            settled_totals: Vec::new(),
             notices: Post::new(lanes),
             is_dense: false,
             rules: Rules { program, schema, number, rounds, homes, layout, keeps_loud_bits: false },
@@ -206,8 +209,7 @@ impl<P: Program> Fixed<P> {
             self.absorb_edits(&mirrored, (store, changes), inbox)?;
         }
 
-        let TotalsChange(change) = inbox.sum_for(number);
-        self.totals[round].update(|totals| std::array::from_fn(|index| totals[index].wrapping_add(change[index])));
+        let change = self.add_to_totals(round, inbox);
         self.is_dense |= change != Totals::default() || is_dense(mirrored.len(), store.slot_count() as usize);
 
         let Self { rules, lanes, values, parts, notices, is_dense, .. } = self;
@@ -227,6 +229,21 @@ impl<P: Program> Fixed<P> {
             runner(lanes, notices.len()).try_each(items, |number, (part, values, lane)| {
                 part.note_values(rules, (round, is_dense), &mail_of(notices, number), values, lane)
             })?;
+        }
+        Ok(())
+    }
+
+    /// Returns what a round has added.
+    fn add_to_totals(&mut self, round: usize, inbox: &Inbox) -> Totals {
+        let TotalsChange(change) = inbox.sum_for(self.rules.number);
+        self.totals[round].update(|totals| std::array::from_fn(|index| totals[index].wrapping_add(change[index])));
+        change
+    }
+
+    /// Takes in the totals that another worker has sent, if one has.
+    fn absorb_totals(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        for (totals, item) in self.totals.iter_mut().zip(inbox.items(Channel::Totals(self.rules.number))) {
+            *totals = Checked::new(item?.1);
         }
         Ok(())
     }
@@ -286,7 +303,7 @@ impl<P: Program> Computation for Fixed<P> {
     }
 
     fn compute(&mut self, step: &Step, shard: &Shard, outbox: &mut Outbox) {
-        let Self { rules, lanes, values, parts, totals, notices, is_dense } = self;
+        let Self { rules, lanes, values, parts, totals, notices, is_dense, .. } = self;
         let (store, round) = (shard.store(), step.round);
         let outputs = if round == 0 {
             let touched = shard.changes().iter().map(|it| it.touched.len() + it.ties.len() + it.activities.len());
@@ -310,13 +327,18 @@ impl<P: Program> Computation for Fixed<P> {
             return;
         };
         *is_dense = outputs.iter().any(|output| output.0);
-        outputs.into_iter().for_each(|(_, sent)| sent.post(rules.number, outbox));
+        for (_, sent) in outputs {
+            Sent { totals: if step.is_refill { Totals::default() } else { sent.totals }, ..sent }.post(rules.number, outbox);
+        }
     }
 
     fn absorb(&mut self, step: &Step, store: &mut Store, changes: &[Changes], inbox: &Inbox) -> Result<(), EpochError> {
         match step.round.cmp(&self.rules.rounds) {
             std::cmp::Ordering::Less => self.absorb_values(step, (store, changes), inbox),
-            std::cmp::Ordering::Equal => self.absorb_members(inbox, step.slice.is_none()),
+            std::cmp::Ordering::Equal => {
+                self.add_to_totals(step.round, inbox);
+                self.absorb_members(inbox, step.slice.is_none())
+            }
             std::cmp::Ordering::Greater => Ok(()),
         }
     }
@@ -438,12 +460,14 @@ impl<P: Program> Computation for Fixed<P> {
     }
 
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for (totals, item) in self.totals.iter_mut().zip(inbox.items(Channel::Totals(self.rules.number))) {
-            *totals = Checked::new(item?.1);
-        }
+        self.absorb_totals(inbox)?;
         let uses = self.uses(inbox)?;
         runner(&self.lanes, uses.len()).each(&mut self.parts, |lane, part| part.store_uses(uses.to(lane)));
         self.absorb_members(inbox, false)
+    }
+
+    fn refillable(&mut self) -> Option<&mut dyn Refillable> {
+        Some(self)
     }
 
     fn hash_settings(&self, state: &mut CrcHasher) {
@@ -452,8 +476,13 @@ impl<P: Program> Computation for Fixed<P> {
     }
 }
 
-/// The owned vertices that exist, among those of a lane with these numbers.
-fn existing(lane: &Lane, numbers: std::ops::Range<usize>) -> Vec<Slot> {
+/// The owned vertices that exist and have a part in a step, among those of a lane with these numbers.
+fn included(step: &Step, lane: &Lane, numbers: std::ops::Range<usize>) -> Vec<Slot> {
     let slots = (numbers.start..numbers.end.min(lane.heads().len())).map(|local| lane.slot(local));
-    slots.filter(|&slot| lane.head(slot).check().is_owned() && lane.exists(slot)).collect()
+    slots.filter(|&slot| step.includes(lane, slot) && lane.head(slot).check().is_owned() && lane.exists(slot)).collect()
+}
+
+/// All of a lane's owned vertices that exist.
+fn existing(lane: &Lane) -> Vec<Slot> {
+    included(&Step::of_changes(0), lane, 0..lane.heads().len())
 }

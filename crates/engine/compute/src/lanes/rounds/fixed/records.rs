@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
-use tidewater_lanes::{Checked, Layout, Slot, Table, crc, ensure_parity, fetch, fetch_bytes, prefetch};
+use tidewater_lanes::{CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, crc, ensure_parity, fetch, fetch_bytes, prefetch};
 use tidewater_programs::{ActivityDigest, Margin, Program};
 
 /// A record for each slot of one lane. Its length depends on the number of rounds, and it is 32 bytes for both scores.
@@ -23,6 +23,9 @@ pub(super) struct Records<P> {
     words: Table<u64>,
     /// By round from 1 on, the vertices that are to be computed, each once.
     due: Vec<Vec<Slot>>,
+    /// The slots whose records have been opened, and those records as they were, end to end.
+    undo: UndoLog<Slot>,
+    replaced: Vec<u64>,
     program: PhantomData<P>,
 }
 
@@ -35,6 +38,8 @@ pub(super) struct Record<'a, P: Program> {
 }
 
 const CHECK_BYTES: usize = size_of::<u32>();
+/// An emptied list of replaced records keeps this much of its room.
+const KEPT_WORDS: usize = 1 << 18;
 
 /// Its outcome has been amended in this superstep, and the one that it had is on a list.
 pub(super) const AMENDED: u8 = 1;
@@ -48,7 +53,21 @@ impl<P: Program> Records<P> {
 
     pub(super) fn new(layout: Layout, rounds: usize) -> Self {
         let (record_words, due) = (Self::slot_bytes(rounds) / size_of::<u64>(), vec![Vec::new(); rounds]);
-        Self { layout, rounds, record_words, words: Table::default(), due, program: PhantomData }
+        let (words, undo, replaced) = Default::default();
+        Self { layout, rounds, record_words, words, due, undo, replaced, program: PhantomData }
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        let Self { layout, record_words, words, due, undo, replaced, .. } = self;
+        let mut records = replaced.rchunks_exact(*record_words);
+        *undo = std::mem::take(undo).step(step, |slot| {
+            let old = records.next().expect("each slot has its record");
+            words[layout.local(slot) * old.len()..][..old.len()].copy_from_slice(old);
+        })?;
+        replaced.clear();
+        replaced.shrink_to(KEPT_WORDS);
+        due.iter_mut().for_each(Vec::clear);
+        Ok(())
     }
 
     pub(super) fn slot_bytes(rounds: usize) -> usize {
@@ -62,6 +81,25 @@ impl<P: Program> Records<P> {
 
     #[inline(always)]
     pub(super) fn open(&mut self, slot: Slot) -> Record<'_, P> {
+        if self.undo.is_recording() {
+            let words = &self.words[self.layout.local(slot) * self.record_words..][..self.record_words];
+            // The usual length is copied without a call.
+            match <&[u64; 4]>::try_from(words) {
+                Ok(words) => self.replaced.extend_from_slice(words),
+                Err(_) => self.replaced.extend_from_slice(words),
+            }
+            self.undo.record_with_heap(size_of_val(words), || slot);
+        }
+        self.open_unrecorded(slot)
+    }
+
+    /// A vertex's outcome, for a reader that changes nothing.
+    pub(super) fn outcome(&mut self, slot: Slot) -> P::Outcome {
+        self.open_unrecorded(slot).outcome()
+    }
+
+    #[inline(always)]
+    fn open_unrecorded(&mut self, slot: Slot) -> Record<'_, P> {
         let start = self.layout.local(slot) * self.record_words;
         let words = &mut self.words[start..][..self.record_words];
         // This one test stands for those of all fields before the rounds.
@@ -215,6 +253,14 @@ impl<P: Program> Drop for Record<'_, P> {
 pub(super) struct Digests {
     entries: Table<Entry>,
     free: Vec<Checked<u32>>,
+    undo: UndoLog<DigestChange>,
+}
+
+/// What has been done to the entry with some number.
+enum DigestChange {
+    Freed(u32),
+    Taken(u32),
+    Replaced(u32, Entry),
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -225,6 +271,15 @@ struct Entry {
 }
 
 impl Digests {
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |change| match change {
+            DigestChange::Freed(number) => ensure_parity(self.free.pop().map(Checked::get) == Some(number)),
+            DigestChange::Taken(number) => self.free.push(Checked::new(number)),
+            DigestChange::Replaced(number, old) => self.entries[number as usize - 1] = old,
+        })?;
+        Ok(())
+    }
+
     /// The digest that a slot's [record](Record::digest) names. Its CRC starts from the slot.
     #[inline(always)]
     pub(super) fn get(&self, slot: Slot, number: u32) -> Option<&ActivityDigest> {
@@ -245,6 +300,7 @@ impl Digests {
         let Some(digest) = digest else {
             if number != 0 {
                 self.free.push(Checked::new(number));
+                self.undo.record(|| DigestChange::Freed(number));
                 record.set_digest(0);
             }
             return false;
@@ -255,8 +311,10 @@ impl Digests {
         if number == 0 {
             number = self.free.pop().map_or(self.entries.len() as u32 + 1, Checked::get);
             self.entries.grow(number as usize);
+            self.undo.record(|| DigestChange::Taken(number));
             record.set_digest(number);
         }
+        self.undo.record(|| DigestChange::Replaced(number, self.entries[number as usize - 1]));
         self.entries[number as usize - 1] = Entry { digest, check: crc(record.slot, &digest) };
         false
     }

@@ -16,7 +16,7 @@ use super::changes::Notice;
 use super::messages::{NewValue, NewVotes, Sent};
 use super::start::report_uses;
 use super::values::{Values, is_zero};
-use super::{Part, Rules, existing};
+use super::{Part, Rules, included};
 use crate::lanes::rounds::Step;
 use crate::lanes::rounds::phases::CheckedHeads;
 use crate::rounds::routing::Lists;
@@ -81,7 +81,7 @@ struct Routes {
 
 impl Scatter {
     pub(super) fn new(rounds: usize) -> Self {
-        Self { totals: vec![[0; 2]; rounds], votes: Map::default(), routes: None }
+        Self { totals: vec![[0; 2]; rounds + 1], votes: Map::default(), routes: None }
     }
 
     #[inline(always)]
@@ -90,6 +90,10 @@ impl Scatter {
             let totals = &mut self.totals[round];
             *totals = std::array::from_fn(|index| totals[index].wrapping_sub(old[index]).wrapping_add(new[index]));
         }
+    }
+
+    pub(super) fn take_totals(&mut self, round: usize) -> Totals {
+        std::mem::take(&mut self.totals[round])
     }
 
     #[inline]
@@ -124,7 +128,7 @@ impl<P: Program> Part<P> {
         let (lane, round, is_full_run) = (&store.lanes()[number], step.round, step.slice.is_some());
         let is_dense = is_full_run || is_dense(changed.len(), lane.heads().len());
         let mut router = Router::new(rules, store, lane);
-        let routes = is_dense.then(|| scatter.routes.take().unwrap_or_else(|| router.routes()));
+        let routes = is_dense.then(|| scatter.routes.take().unwrap_or_else(|| router.routes(step)));
         let flip = |change: &Changed<P::Value>| {
             let row = rules.has_loud_bits().then(|| values.row(change.slot))?;
             Some(row.is_loud_with(round, change.new)).filter(|&is_loud| is_loud != row.is_loud())
@@ -160,6 +164,7 @@ impl<P: Program> Part<P> {
                     let is_first = u8::from(old.is_none() && !is_full_run);
                     sent.values.write_plain(rank, &NewValue { id: lane.id(slot), value: new, is_first });
                 }
+                Recipient::Hub(hub, _) if !step.includes(store.lane(hub), hub) => {}
                 Recipient::Hub(hub, weights) => {
                     let vote = |value| program.vote(weights, value);
                     scatter.replace_vote((hub, round), old.map(vote), Some(vote(new)));
@@ -172,7 +177,7 @@ impl<P: Program> Part<P> {
         }
 
         scatter.routes = routes.or(scatter.routes.take());
-        sent.totals = std::mem::take(&mut scatter.totals[round]);
+        sent.totals = scatter.take_totals(round);
         for ((hub, round, key), change) in std::mem::take(&mut scatter.votes).into_iter().filter(|it| it.1 != 0) {
             let lane = store.lane(hub);
             sent.votes.write_plain(lane.head(hub).place().owner(), &NewVotes { hub: lane.id(hub), key, change, round });
@@ -245,12 +250,12 @@ impl<'a, P: Program> Router<'a, P> {
         }
     }
 
-    fn routes(&mut self) -> Routes {
+    fn routes(&mut self, step: &Step) -> Routes {
         let (mut routes, layout) = (Routes::default(), self.rules.layout);
         if self.rules.homes.count() == 1 && !self.rules.is_tallied() {
             return routes;
         }
-        for [far, near, now] in staged(&existing(self.lane, 0..self.lane.heads().len()), 3) {
+        for [far, near, now] in staged(&included(step, self.lane, 0..self.lane.heads().len()), 3) {
             far.into_iter().for_each(|&slot| self.lane.fetch_ties(slot));
             near.into_iter().for_each(|&slot| self.fetch(slot));
             let Some(&slot) = now else { continue };

@@ -4,12 +4,13 @@ use tidewater_lanes::{Lane, Slot, Store};
 use tidewater_model::Weights;
 use tidewater_programs::{ActivityParts, Program, is_same};
 
+use super::compute::outcome_checksum;
 use super::context::Own;
 use super::messages::Sent;
 use super::records::{Digests, Record};
 use super::scatter::Changed;
 use super::values::Values;
-use super::{Part, Rules, existing};
+use super::{Part, Rules, included};
 use crate::lanes::apply::{Changes, TieEdit};
 use crate::lanes::rounds::Step;
 use crate::lanes::rounds::phases::CheckedHeads;
@@ -30,7 +31,7 @@ impl<P: Program> Part<P> {
         values.grow(lane.heads().len());
         self.records.grow(lane.heads().len());
         if let Some(slice) = &step.slice {
-            self.start_all(rules, &existing(lane, slice.clone()), lane, &mut sent);
+            self.start_all(rules, &included(step, lane, slice.clone()), lane, &mut sent);
             return sent;
         }
 
@@ -122,6 +123,7 @@ impl<P: Program> Part<P> {
         (0..rules.rounds)
             .for_each(|round| self.scatter.replace_totals(round, rules.program.totals(row.get(round)), [0; 2]));
         let mut record = self.records.open(slot);
+        self.scatter.replace_totals(rules.rounds, outcome_checksum(lane.id(slot), record.outcome()), [0; 2]);
         if let Some(key) = rules.program.group(record.outcome()) {
             self.leavers.write_plain(rules.homes.of_group(key), &Keyed { id: lane.id(slot), data: key });
         }
@@ -209,12 +211,12 @@ pub(super) fn report_uses<P>(rules: &Rules<P>, slot: Slot, lane: &Lane, is_suspe
     }
 }
 
-fn handsets_of(slot: Slot, lane: &Lane) -> impl Iterator<Item = u64> {
+pub(super) fn handsets_of(slot: Slot, lane: &Lane) -> impl Iterator<Item = u64> {
     lane.activity(slot).handsets().map(|link| link.value)
 }
 
 /// `is_suspect` is `None` if the use has ended.
-fn use_of(slot: Slot, handset: u64, lane: &Lane, is_suspect: Option<bool>) -> Use {
+pub(super) fn use_of(slot: Slot, handset: u64, lane: &Lane, is_suspect: Option<bool>) -> Use {
     let head = lane.head(slot);
     Use::new(handset, head.id(), head.place().owner(), is_suspect.map(|is_suspect| (head.is_flagged(), is_suspect)))
 }

@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut};
 use tidewater_graph::SlotSet;
-use tidewater_lanes::{Checked, Layout, Slot, Table, check, ensure_parity, fetch, fetch_bytes, prefetch};
+use tidewater_lanes::{CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, check, ensure_parity, fetch, fetch_bytes, prefetch};
 use tidewater_programs::{Program, is_same};
 
 type Cell<Value> = Checked<Value, u32>;
@@ -22,6 +22,8 @@ pub(super) struct Values<P: Program> {
     free: Vec<Checked<u32>>,
     /// The vertices that this superstep has created, here or elsewhere, by their numbers in the lane. They had no values.
     created: SlotSet,
+    /// The values that have been replaced, each after its slot and its round.
+    undo: UndoLog<(Slot, u32, Cell<P::Value>)>,
 }
 
 /// The first byte of each of a row's first few values, if all its other bytes are zeros. So most neighbours that are
@@ -120,8 +122,23 @@ pub(super) fn is_zero<T: Pod>(value: T) -> bool {
 
 impl<P: Program> Values<P> {
     pub(super) fn new(layout: Layout, rounds: usize) -> Self {
-        let (cells, summaries, free, created) = Default::default();
-        Self { layout, rounds, cells, summaries, free, created }
+        let (cells, summaries, free, created, undo) = Default::default();
+        Self { layout, rounds, cells, summaries, free, created, undo }
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.end_superstep();
+        let undo = std::mem::take(&mut self.undo);
+        self.undo = undo.step(step, |(slot, round, old)| _ = self.set(slot, round as usize, old.get()))?;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn record(&mut self, slot: Slot, round: usize) {
+        if self.undo.is_recording() {
+            let old = Checked::new(self.get(slot, round));
+            self.undo.record(|| (slot, round as u32, old));
+        }
     }
 
     /// What [`Values::grow`] takes for each slot.
@@ -157,6 +174,7 @@ impl<P: Program> Values<P> {
     /// Returns whether the slot is loud now, if that has changed.
     #[inline]
     pub(super) fn set(&mut self, slot: Slot, round: usize, value: P::Value) -> Option<bool> {
+        self.record(slot, round);
         match (self.find(slot), summarised(round, value).filter(|_| P::HAS_FEW_VALUES)) {
             (Ok(start), None) => {
                 self.cells[start + round] = Checked::new(value);
@@ -172,7 +190,7 @@ impl<P: Program> Values<P> {
             _ => {
                 let (row, was_loud) = (self.row(slot), self.row(slot).is_loud());
                 let values = Vec::from_iter((0..self.rounds).map(|it| if it == round { value } else { row.get(it) }));
-                self.set_row(slot, values.into_iter());
+                self.write_row(slot, values.into_iter());
                 Some(self.row(slot).is_loud()).filter(|&is_loud| is_loud != was_loud)
             }
         }
@@ -181,6 +199,12 @@ impl<P: Program> Values<P> {
     /// Replaces the values of all rounds.
     #[inline]
     pub(super) fn set_row(&mut self, slot: Slot, values: impl Iterator<Item = P::Value> + Clone) {
+        (0..self.rounds).for_each(|round| self.record(slot, round));
+        self.write_row(slot, values);
+    }
+
+    #[inline]
+    fn write_row(&mut self, slot: Slot, values: impl Iterator<Item = P::Value> + Clone) {
         let (local, old) = (self.layout.local(slot), self.find(slot));
         let add = |bits, (round, value)| Some(bits | summarised(round, value)?);
         if P::HAS_FEW_VALUES
