@@ -4,13 +4,16 @@
 //! does not depend on them. So the workers go back to the last superstep that any has settled, and load no checkpoint.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tidewater_compute::cores::{Core, CoreMaker, Loaded, PagedCore};
 use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::lanes::apply;
 use tidewater_compute::shard::Shard;
-use tidewater_lanes::Store;
+use tidewater_host::{RETRY_PAUSE, Runtime};
 use tidewater_model::{Position, Rank};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -19,6 +22,9 @@ use tidewater_protocol::results::Proof;
 use tidewater_protocol::settings::Settings;
 
 use crate::leader::Sequencer;
+
+/// So many heads and ties take a few milliseconds to copy for readers.
+const SERVED_ITEMS: usize = 1 << 18;
 
 /// What a worker has left of an epoch that has ended.
 pub(crate) struct KeptGraph {
@@ -31,12 +37,10 @@ pub(crate) struct KeptGraph {
     pub sequencer: Option<Sequencer>,
 }
 
-/// A core's graph.
+/// A core's graph, as it was when its work was dropped.
 pub(crate) enum Kept {
-    /// As it was when its work was dropped.
     Paged(Box<Shard>),
-    /// Lanes keep no undo records, so this is one that was between supersteps. It should have this seal.
-    Lanes(Store, u64),
+    Lanes(Box<apply::Shard>),
 }
 
 /// A superstep from which a new epoch could go on.
@@ -78,6 +82,17 @@ impl KeptGraph {
             && *cutoff <= control.declared().cutoff
     }
 
+    /// Serves the readers of a graph's pins for as long as it is kept here, since no other thread may read lanes.
+    pub(crate) async fn serve(kept: &Mutex<Option<Box<Self>>>, runtime: &dyn Runtime) {
+        let serve = || match kept.lock().as_deref() {
+            Some(Self { graph: Kept::Lanes(shard), .. }) => Some(shard.store().serve(SERVED_ITEMS)),
+            _ => None,
+        };
+        while let Some(is_any_left) = serve() {
+            runtime.sleep(if is_any_left { Duration::from_millis(1) } else { RETRY_PAUSE }).await;
+        }
+    }
+
     /// Every worker calls this as an epoch begins. All get `None` unless they are the same workers, and each
     /// can go on from the same superstep.
     pub(crate) async fn resume(
@@ -108,7 +123,7 @@ impl KeptGraph {
         let Self { mut graph, staged, settled, .. } = self;
         let mut undo = || match &mut graph {
             Kept::Paged(shard) => shard.undo().is_ok(),
-            Kept::Lanes(..) => true,
+            Kept::Lanes(shard) => shard.undo().is_ok(),
         };
         let point = match staged.filter(|staged| staged.proof == stable) {
             Some(staged) => staged,
@@ -123,7 +138,8 @@ impl KeptGraph {
         }
         let core: Box<dyn Core> = match graph {
             Kept::Paged(shard) => Box::new(PagedCore::new(cores, peers, shard.into_epoch(peers, &new_ranks)?)),
-            Kept::Lanes(mut store, seal) => {
+            Kept::Lanes(shard) => {
+                let (seal, mut store) = (shard.counts().seal(), shard.into_store());
                 store.reassign(peers.rank(), |mirror| new_ranks.get(mirror.place.owner()).copied().unwrap_or(0));
                 cores.open(peers, Loaded::Lanes(store)).ok().filter(|core| core.counts().seal() == seal)?
             }

@@ -254,7 +254,11 @@ impl Worker {
             let missing = MissingObjects::about(&host.store);
             status.note_store(&epoch, &missing);
             assigned = race(status.next_assignment(), async {
-                join(self.take_part(Arc::clone(&epoch), control, missing.clone()), self.watch(&epoch, &missing)).await;
+                let taking_part = async {
+                    self.take_part(Arc::clone(&epoch), control, missing.clone()).await;
+                    KeptGraph::serve(&self.state.kept_graph, &*host.runtime).await;
+                };
+                join(taking_part, self.watch(&epoch, &missing)).await;
                 std::future::pending().await
             })
             .await;

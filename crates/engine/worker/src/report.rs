@@ -14,7 +14,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{FULL_PERCENT, are_slots_full, committed_bytes};
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary, Traffic, WorkerReport};
 
-use crate::checkpoint::SaveProgress;
+use crate::checkpoint::{Protected, SaveProgress};
 use crate::leader::SuperstepPlan;
 
 /// The network and memory that the workers use.
@@ -104,7 +104,7 @@ pub(crate) fn summarise(
         is_placing: !is_placement_settled
             || peers.epoch().term.resizing.is_some()
             || inbox.sum::<CompactionVotes>().is_pending(),
-        protected_workers: inbox.sum::<Protection>().protected(),
+        protected_workers: inbox.sum::<Protection>().protected() + inbox.sum::<Protected>().0,
         is_copying_pieces: inbox.sum::<Protection>().is_pending(),
         duration,
         workers,

@@ -122,7 +122,10 @@ impl EpochStatus {
             }
             let at_work =
                 state.epoch.as_ref().filter(|it| it.number == epoch.number && it.members.contains(&self.member));
-            if at_work.is_some() && epoch.term.is_repair() && epoch.members.contains(&self.member) {
+            // A stand-in begins with nothing, even if it still has what it had before it was lost.
+            let has_survived = epoch.members.contains(&self.member) && !control.replica(replica).is_joining(&self.member);
+            if at_work.is_some() && epoch.term.is_repair() && has_survived {
+                state.trouble = state.trouble.take().filter(|_| !state.term.can_refill);
                 state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
                 state.epoch = Some(epoch);
                 state.repair = Some(control);
@@ -164,18 +167,35 @@ impl EpochStatus {
 
     /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.
     pub(crate) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
+        self.state.with(|state| {
+            if state.epoch_number() == epoch.number {
+                (state.term.can_refill, state.trouble) = (false, Some(self.trouble(epoch, error)));
+            }
+        });
+    }
+
+    /// The same for a worker that keeps its graph. A repair ends this trouble, and may be on its way already.
+    pub(crate) fn ask_for_repair(&self, epoch: &Epoch, error: &EpochError) {
+        self.state.with(|state| {
+            if state.epoch_number() == epoch.number && state.assignment.is_none() && state.repair.is_none() {
+                state.trouble = Some(self.trouble(epoch, error));
+            }
+        });
+    }
+
+    fn trouble(&self, epoch: &Epoch, error: &EpochError) -> Trouble {
         let suspect = match *error {
             EpochError::Silent(peer) => Some(epoch.member(peer).name.clone()),
             EpochError::CutOff | EpochError::ForeignLogs => Some(self.member.name.clone()),
             _ => None,
         };
-        self.state.with(|state| {
-            if state.epoch_number() == epoch.number {
-                let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
-                state.term.can_refill = false;
-                state.trouble = Some(Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) });
-            }
-        });
+        let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
+        Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) }
+    }
+
+    /// Notes whether the core with which this worker takes part in `epoch` can be refilled.
+    pub(crate) fn note_can_refill(&self, epoch: &Epoch, can_refill: bool) {
+        self.state.with(|state| state.term.can_refill |= can_refill && state.epoch_number() == epoch.number);
     }
 
     pub(crate) fn note_store(&self, epoch: &Epoch, store: &Arc<MissingObjects>) {

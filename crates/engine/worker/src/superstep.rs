@@ -2,6 +2,7 @@
 //!
 //! Only the driver sees all the parts. What one phase learns reaches the next as a value.
 
+mod refill;
 mod repair;
 mod terms;
 
@@ -29,7 +30,7 @@ use tidewater_protocol::term::Amendment;
 
 use self::repair::Staged;
 use crate::WorkerState;
-use crate::checkpoint::Checkpointer;
+use crate::checkpoint::{Checkpointer, Tails};
 use crate::kept_graph::KeptGraph;
 use crate::leader::{Leader, Placing, Purpose, SavedSequencer, SuperstepPlan};
 use crate::recovery::{Recovered, recover};
@@ -74,12 +75,12 @@ pub(crate) struct Driver<'a> {
     /// The last superstep's results, while the leader is logging it as complete.
     completing: Option<Arc<Published>>,
     checkpointer: Checkpointer,
+    /// Empty on the core `paged`.
+    tails: Tails,
     /// The present superstep, from its staging here until every worker is known to have staged it.
     staged: Option<Staged>,
     /// The last that all have staged, if what has been done since can be undone.
     settled: Option<Staged>,
-    /// Whether the graph is as that superstep and its migration have left it.
-    is_between_supersteps: bool,
     saved_sequencer: SavedSequencer,
     reporter: Reporter,
     settings_crc: CrcHasher,
@@ -99,6 +100,7 @@ impl<'a> Driver<'a> {
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
         let reporter = Reporter::start(peers);
         let is_joining = peers.epoch().term.number > 0;
+        let mut repair = peers.epoch().term.is_repair().then(|| (Arc::clone(peers.epoch()), control.clone()));
         let Recovered { mut core, leader, fallback } = match is_joining {
             true => Recovered { core: worker.cores.empty(peers)?, leader: None, fallback: None },
             false => Box::pin(recover(peers, &worker.cores, control, kept, &worker.leader_requests)).await?,
@@ -108,9 +110,9 @@ impl<'a> Driver<'a> {
             publisher: Publisher::new(peers, schemas, &worker.versions),
             completing: None,
             checkpointer: Checkpointer::new(peers),
+            tails: Tails::default(),
             staged: None,
             settled: None,
-            is_between_supersteps: false,
             saved_sequencer: SavedSequencer::default(),
             settings_crc: settings_crc(peers, &mut *core),
             worker,
@@ -119,15 +121,18 @@ impl<'a> Driver<'a> {
             reporter,
             leader,
         };
-        if is_joining {
+        worker.status.note_can_refill(driver.peers.epoch(), driver.core.as_lanes().is_some());
+        if is_joining && repair.is_none() {
             driver.forget_results()?;
             driver.begin_term().await?;
         }
-        let mut repair = None;
         loop {
             let news = worker.status.next_repair().map(ControlFlow::Continue);
             match race(news, driver.run_terms(repair).map(ControlFlow::Break)).await {
                 ControlFlow::Continue(next) => repair = Some(next),
+                ControlFlow::Break(Err(error @ EpochError::Silent(_))) if driver.can_be_refilled() => {
+                    repair = Some(driver.await_repair(&error).await);
+                }
                 ControlFlow::Break(outcome) => return outcome,
             }
         }
@@ -160,7 +165,6 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let idling = self.core.idle().map_ok(|never| match never {});
         let first = race(idling, self.waves.next(self.peers, &mut self.leader)).await?;
-        self.is_between_supersteps = false;
         let mut timer = SuperstepTimer::start(self.peers);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
@@ -224,7 +228,6 @@ impl<'a> Driver<'a> {
         self.worker.status.note_pace(Pace::end);
         self.worker.status.note_importing(false);
         self.worker.status.note_superstep(&summary, self.core.counts().owned_slots);
-        self.is_between_supersteps = plan.amendment.is_none();
         Ok(plan.amendment)
     }
 
@@ -249,23 +252,33 @@ impl<'a> Driver<'a> {
         overdue: Overdue,
     ) -> Result<Inbox, EpochError> {
         ensure_parity(settings_crc(self.peers, &mut *self.core) == self.settings_crc);
-        let Self { peers, core, publisher, checkpointer, reporter, leader, .. } = self;
+        let Self { peers, core, publisher, checkpointer, tails, reporter, leader, .. } = self;
         let mut outbox = core.commit(peers, publisher, results).await?;
         checkpointer.check()?;
+        let has_tails = core.as_lanes().is_some();
+        let cut = has_tails.then(|| tails.cut(peers, core.graph(), plan.barrier));
         if let Some(barrier) = plan.barrier {
             checkpointer.save(barrier, core.graph(), leader.as_ref().map(Leader::sequencer));
         }
-        checkpointer.clear_cache_before(plan.committed_base);
+        checkpointer.clear_cache_before(plan.committed_base.min(tails.oldest_cached_base().unwrap_or(u64::MAX)));
 
         let waited_as_leader = leader.as_ref().map(Leader::waited).unwrap_or_default();
-        reporter.report(peers, core.holding(), waited_as_leader, &mut outbox);
+        let mut holding = core.holding();
+        holding.piece_bytes += tails.bytes();
+        reporter.report(peers, holding, waited_as_leader, &mut outbox);
         checkpointer.report(core.graph(), &mut outbox);
+        // After that report, so that the leader never stops waiting for an upload of which a holder has yet to hear.
+        cut.into_iter().for_each(|cut| tails.send(peers, cut, checkpointer.chain(), &mut outbox));
         core.report(peers, &mut outbox)?;
         outbox.add(overdue);
         if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
             outbox.add(Overlap(1));
         }
-        core.serving(peers.exchange(outbox)).await
+        let inbox = core.serving(peers.exchange(outbox)).await?;
+        if has_tails {
+            tails.receive(&inbox)?;
+        }
+        Ok(inbox)
     }
 
     /// Makes the results readable, once everyone has them and the control log says so. If more updates are waiting,

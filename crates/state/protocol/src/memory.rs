@@ -451,6 +451,11 @@ impl MemoryGuard {
         (self.limit_bytes().unwrap_or(ASSUMED_LIMIT_BYTES) / 100 * UNDO_PERCENT) as usize
     }
 
+    /// The most that one worker's tail may take, at that worker and again at its holder.
+    pub fn tail_bytes_max(&self) -> usize {
+        self.undo_bytes_max()
+    }
+
     /// The most that the changes since the last checkpoint may take. Any more are saved as a base, a part at a time.
     pub fn journal_bytes_max(&self) -> usize {
         self.limit_bytes.map_or(usize::MAX, |limit| (limit / 100 * JOURNAL_PERCENT) as usize)

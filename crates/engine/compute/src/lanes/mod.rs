@@ -57,11 +57,6 @@ impl LanesCore {
         }
     }
 
-    /// Stream time.
-    pub fn now(&self) -> Time {
-        self.shard.store().now()
-    }
-
     /// Takes the graph out, for the next epoch.
     pub fn take_shard(&mut self, peers: &Peers) -> Shard {
         std::mem::replace(&mut self.shard, Shard::empty(peers))

@@ -244,6 +244,32 @@ proptest! {
     }
 
     #[test]
+    fn undoing_brings_back_every_vertex_in_its_old_slot(
+        lane_count in 1..4_usize,
+        is_windowed: bool,
+        supersteps in prop::collection::vec((prop::collection::vec(step(), 0..80), any::<bool>()), 1..6),
+    ) {
+        let (mut store, mut model) = start(lane_count, is_windowed);
+        let held = |store: &Store| {
+            let slots = store.lanes().iter().flat_map(Lane::slots);
+            Vec::from_iter(slots.map(|slot| (slot, store.head(slot).id(), read(store, slot))))
+        };
+        store.lanes_mut().iter_mut().for_each(|lane| lane.settle(usize::MAX));
+        for (steps, is_undone) in supersteps {
+            let (before, settled) = (held(&store), model.clone());
+            steps.into_iter().for_each(|step| take(&mut store, &mut model, step));
+            if is_undone {
+                prop_assert!(store.lanes_mut().iter_mut().all(|lane| lane.undo() == Ok(true)));
+                prop_assert_eq!(held(&store), before);
+                model = settled;
+            } else {
+                store.lanes_mut().iter_mut().for_each(|lane| lane.settle(usize::MAX));
+            }
+        }
+        prop_assert!(store.lanes_mut().iter_mut().all(|lane| lane.scrub(u64::MAX)));
+    }
+
+    #[test]
     fn the_index_finds_just_the_ids_that_are_there(
         runs in prop::collection::vec((0..3_000_u64, 0..1_500_u64, any::<bool>()), 0..20),
     ) {

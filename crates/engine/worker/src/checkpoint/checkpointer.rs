@@ -15,6 +15,7 @@ use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
 
 use super::plan::Barrier;
+use super::tail::{Chain, Share};
 use super::upload::{Upload, Writer};
 
 /// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
@@ -73,6 +74,10 @@ pub struct Checkpointer {
     base: Option<Upload>,
     has_gap: bool,
     delta_bytes_since_base: usize,
+    /// Barriers in a row, each with a saved delta that leads to it from the one before.
+    saved: Vec<u64>,
+    /// Whether the first of them has a saved base.
+    is_saved_based: bool,
     /// The cache holds nothing that is older than this barrier.
     cache_cleared_before: u64,
     clearing: Option<Task>,
@@ -89,6 +94,8 @@ impl Checkpointer {
             base: None,
             has_gap: false,
             delta_bytes_since_base: 0,
+            saved: Vec::new(),
+            is_saved_based: false,
             cache_cleared_before: 0,
             clearing: None,
         }
@@ -106,11 +113,12 @@ impl Checkpointer {
         shard: &mut dyn Saveable,
         sequencer: Option<impl Serialize + Send + 'static>,
     ) {
-        // From the graph, since the last base may be from before an import, or not yet encoded.
+        self.note_saved();
+        if self.delta.as_ref().is_some_and(|delta| self.saved.last() != Some(&delta.barrier())) {
+            (self.saved, self.is_saved_based) = Default::default();
+        }
         let counts = shard.counts();
-        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
-        let worthwhile_bytes = self.epoch.settings.limits.journal_bytes_min.max(graph_bytes);
-        let mut journal = shard.journal().restart(worthwhile_bytes.min(self.memory.journal_bytes_max()));
+        let mut journal = self.restart_journal(shard);
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
         journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
@@ -121,6 +129,44 @@ impl Checkpointer {
             let base = shard.base(self.epoch.settings.limits.base_part_bytes);
             self.base = Some(Upload::of_base(writer(), base, counts.seal()));
             self.delta_bytes_since_base = 0;
+        }
+    }
+
+    fn restart_journal(&self, shard: &mut dyn Saveable) -> Option<Vec<Vec<u8>>> {
+        // From the graph, since the last base may be from before an import, or not yet encoded.
+        let counts = shard.counts();
+        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
+        let worthwhile_bytes = self.epoch.settings.limits.journal_bytes_min.max(graph_bytes);
+        shard.journal().restart(worthwhile_bytes.min(self.memory.journal_bytes_max()))
+    }
+
+    /// Goes on after a refill, with a graph that is this `share`. Its next delta has all since the last that was saved,
+    /// so the worker can be refilled again before it has a new base.
+    pub(crate) fn resume(&mut self, share: Option<Share>, shard: &mut dyn Saveable) {
+        let Some(Share { chain, entries }) = share else { return };
+        (self.saved, self.is_saved_based) = ([vec![chain.base], chain.deltas].concat(), true);
+        self.restart_journal(shard);
+        entries.iter().for_each(|entries| shard.journal().extend(entries));
+    }
+
+    /// What this worker has in the store, if that is a whole graph.
+    pub(crate) fn chain(&mut self) -> Option<Chain> {
+        self.note_saved();
+        let (&base, deltas) = self.saved.split_first().filter(|_| self.is_saved_based)?;
+        Some(Chain { base, deltas: deltas.to_vec() })
+    }
+
+    fn note_saved(&mut self) {
+        let [delta, base] = [&self.delta, &self.base].map(|it| it.as_ref().filter(|it| !it.is_pending()).map(Upload::barrier));
+        if let Some(barrier) = delta.filter(|barrier| self.saved.last() != Some(barrier)) {
+            if self.has_gap {
+                (self.saved, self.is_saved_based) = Default::default();
+            }
+            self.saved.push(barrier);
+        }
+        if let Some(position) = base.and_then(|base| self.saved.binary_search(&base).ok()) {
+            self.saved.drain(..position);
+            self.is_saved_based = true;
         }
     }
 

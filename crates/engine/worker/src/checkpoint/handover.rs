@@ -6,6 +6,7 @@
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::cores::Saveable;
 use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::lanes::refill::Line;
 use tidewater_graph::{Graph, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::Homes;
@@ -23,22 +24,6 @@ pub(crate) struct Handover {
     graphs: Vec<Graph>,
     /// Those places, for the workers that hold mirrors of the vertices.
     announcements: SendBuffers,
-}
-
-/// The partitions that are left over are laid end to end, and that line is cut into one piece for each worker.
-#[derive(Clone, Copy)]
-pub(super) struct Line {
-    /// Which of them this one is.
-    pub position: usize,
-    pub partitions: usize,
-    pub workers: usize,
-}
-
-impl Line {
-    /// Whose piece has the vertex that comes after `before` of this partition's `total` load.
-    fn owner(self, before: u64, total: u64) -> Rank {
-        ((self.position as u64 * total + before) * self.workers as u64 / (self.partitions as u64 * total)) as Rank
-    }
 }
 
 /// How many workers have vertices for later turns.
@@ -152,12 +137,6 @@ mod tests {
     use crate::checkpoint::plan::{Barrier, Urgency};
     use crate::checkpoint::restore::Restored;
     use crate::leader::Sequencer;
-
-    #[test]
-    fn a_line_gives_every_worker_one_piece_of_equal_load() {
-        let owners = |position| (0..3).map(move |before| Line { position, partitions: 2, workers: 3 }.owner(before, 3));
-        assert!(owners(0).chain(owners(1)).eq([0, 0, 1, 1, 2, 2]));
-    }
 
     /// Five workers held a cycle of 500 vertices, a hundred in a row each, and two are left.
     #[test]

@@ -11,10 +11,12 @@ use tidewater_compute::cores::{Loaded, Shape};
 use tidewater_host::{Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
 use tidewater_protocol::control::Checkpoint;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 
+use super::tail::{Chain, Share};
 use super::unpack::{Compressed, Unpacking};
 use crate::leader::Sequencer;
 use crate::limits::checkpoint_load::STORE_PATIENCE;
@@ -49,10 +51,22 @@ impl<'a> Loader<'a> {
         checkpoint: &Checkpoint,
         rank: Rank,
         shape: &Shape,
+        end_stage: impl FnMut(&'static str),
+    ) -> Result<Loaded, EpochError> {
+        let chain = Chain { base: checkpoint.base, deltas: Vec::from_iter(checkpoint.base + 1..=checkpoint.head) };
+        self.share(&checkpoint.epoch, rank, &Share { chain, entries: Vec::new() }, shape, end_stage).await
+    }
+
+    /// The same for any chain of an epoch's objects, and a tail after it.
+    pub(crate) async fn share(
+        &self,
+        epoch: &Epoch,
+        rank: Rank,
+        Share { chain, entries }: &Share,
+        shape: &Shape,
         mut end_stage: impl FnMut(&'static str),
     ) -> Result<Loaded, EpochError> {
-        let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
-        let part = |number| key(epoch, base, Kind::Base(rank, number));
+        let part = |number| key(epoch, chain.base, Kind::Base(rank, number));
         let parts = async {
             let first = self.fetch(part(0)).await?;
             let keys = Vec::from_iter((1..first.part_count()?).map(part));
@@ -60,7 +74,7 @@ impl<'a> Loader<'a> {
             Ok([first].into_iter().chain(others).collect())
         };
         // A base is smaller than its graph, but deltas have no such bound. So under a limit only a few wait at a time.
-        let keys = Vec::from_iter((base + 1..=checkpoint.head).map(|barrier| key(epoch, barrier, Kind::Delta(rank))));
+        let keys = Vec::from_iter(chain.deltas.iter().map(|&barrier| key(epoch, barrier, Kind::Delta(rank))));
         let fitting =
             self.memory.limit_bytes().and_then(|it| it.checked_div(epoch.settings.limits.journal_bytes_min as u64));
         let at_once = fitting.map_or(FETCHES_AT_ONCE, |count| count.clamp(1, FETCHES_AT_ONCE as u64) as usize);
@@ -75,8 +89,44 @@ impl<'a> Loader<'a> {
             deltas.into_iter().try_for_each(|delta| unpacking.replay(delta))?;
             deltas = deltas_from(replayed).await?;
         }
+        unpacking.replay_entries(&entries.concat()[..])?;
         end_stage("deltas");
         unpacking.finish(rank)
+    }
+
+    /// Copies another worker's objects to this one's cache, one at a time, but for those that are `cached` already.
+    pub(super) async fn cache(
+        &self,
+        epoch: &Epoch,
+        rank: Rank,
+        chain: &Chain,
+        cached: Option<&Chain>,
+    ) -> Result<(), EpochError> {
+        let copy = async |barrier, kind| {
+            let key = key(epoch, barrier, kind);
+            if let Some(contents) = self.cached(&key).await {
+                return Ok::<_, EpochError>(contents);
+            }
+            let object = self.host.store.get(&key).await?;
+            let contents = Compressed::of(&key, &object)?;
+            self.host.cache.put(&key, object).await?;
+            Ok(contents)
+        };
+        let cached = cached.filter(|cached| cached.base == chain.base);
+        if cached.is_none() {
+            for number in 1..copy(chain.base, Kind::Base(rank, 0)).await?.part_count()? {
+                copy(chain.base, Kind::Base(rank, number)).await?;
+            }
+        }
+        let head = cached.map_or(0, Chain::head);
+        for &barrier in &chain.deltas[chain.deltas.partition_point(|&barrier| barrier <= head)..] {
+            copy(barrier, Kind::Delta(rank)).await?;
+        }
+        Ok(())
+    }
+
+    async fn cached(&self, key: &str) -> Option<Compressed> {
+        Compressed::of(key, &self.host.cache.get(key).await.ok()?).ok()
     }
 
     /// What the leader saved of its own.
@@ -108,9 +158,7 @@ impl<'a> Loader<'a> {
 
     async fn fetch(&self, key: String) -> Result<Compressed, EpochError> {
         self.memory.check()?;
-        if let Some(contents) =
-            self.host.cache.get(&key).await.ok().and_then(|object| Compressed::of(&key, &object).ok())
-        {
+        if let Some(contents) = self.cached(&key).await {
             return Ok(contents);
         }
         let mut turn = None;

@@ -13,6 +13,8 @@ mod load;
 mod plan;
 pub mod portable;
 mod restore;
+mod tail;
+mod tails;
 mod unpack;
 mod upload;
 
@@ -23,3 +25,5 @@ pub(crate) use self::load::Loader;
 pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::plan::{Commit, Planner};
 pub(crate) use self::restore::Restored;
+pub(crate) use self::tail::Share;
+pub(crate) use self::tails::{Protected, Tails};

@@ -2,6 +2,7 @@
 
 use tidewater_compute::cores::{Loaded, Shape};
 use tidewater_compute::exchange::Peers;
+use tidewater_compute::lanes::refill::Line;
 use tidewater_graph::VertexRef;
 use tidewater_model::Rank;
 use tidewater_model::hash::Map;
@@ -10,7 +11,7 @@ use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::EpochError;
 
-use super::handover::{Handover, Line};
+use super::handover::Handover;
 use super::load::Loader;
 use crate::leader::Sequencer;
 

@@ -67,9 +67,13 @@ impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     }
 
     pub(super) fn replay(&mut self, delta: Compressed) -> Result<(), EpochError> {
-        let mut decoder = zstd::Decoder::with_buffer(&*delta.0).map_err(|_| MALFORMED)?;
+        self.replay_entries(zstd::Decoder::with_buffer(&*delta.0).map_err(|_| MALFORMED)?)
+    }
+
+    /// The same for a journal that is not compressed.
+    pub(super) fn replay_entries(&mut self, mut journal: impl Read) -> Result<(), EpochError> {
         let mut entries = Vec::new();
-        while decoder.by_ref().take(DELTA_STEP_BYTES).read_to_end(&mut entries).map_err(|_| MALFORMED)? > 0 {
+        while journal.by_ref().take(DELTA_STEP_BYTES).read_to_end(&mut entries).map_err(|_| MALFORMED)? > 0 {
             (self.ensure_room)(0)?;
             entries.drain(..self.graph.replay_start_of(&entries));
         }

@@ -66,6 +66,10 @@ impl Upload {
         Self::spawn(writer, async move |writer| writer.save_base(base, seal).await)
     }
 
+    pub(super) fn barrier(&self) -> u64 {
+        self.barrier
+    }
+
     pub(super) fn is_pending(&self) -> bool {
         !self.progress.is_done.load(Ordering::Acquire)
     }

@@ -1,12 +1,13 @@
 //! Starting a leader in the middle of an epoch, after a repair. One that has survived starts again too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_compute::exchange::Peers;
-use tidewater_compute::publish::Published;
 use tidewater_model::Position;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::Summary;
 
 use super::{Leader, Sequencer};
 use crate::checkpoint::Loader;
@@ -56,11 +57,11 @@ impl SavedSequencer {
 }
 
 impl Leader {
-    /// Reads the log up to the superstep that the workers have gone back to, whose records had this checksum.
-    pub(crate) async fn resume(&mut self, stable: &Published, log_checksum: u64) -> Result<(), EpochError> {
-        self.pass_over(stable.summary.stamp.cutoff, log_checksum).await?;
-        self.control.read(|state| self.scheduler.resume(&stable.summary, stable.proof().term, state));
-        self.cutoffs.iter_mut().for_each(|cutoffs| _ = cutoffs.note_cutoff(stable.summary.stamp.cutoff));
+    /// Reads the log up to the superstep of `term` that the workers have gone back to, whose records had this checksum.
+    pub(crate) async fn resume(&mut self, stable: &Arc<Summary>, term: u64, log_checksum: u64) -> Result<(), EpochError> {
+        self.pass_over(stable.stamp.cutoff, log_checksum).await?;
+        self.control.read(|state| self.scheduler.resume(stable, term, state));
+        self.cutoffs.iter_mut().for_each(|cutoffs| _ = cutoffs.note_cutoff(stable.stamp.cutoff));
         Ok(())
     }
 
@@ -85,8 +86,6 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidewater_cluster::log::{Prefix, with_whole_log};
     use tidewater_compute::exchange::in_memory;
     use tidewater_model::Record;

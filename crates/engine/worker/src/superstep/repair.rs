@@ -1,4 +1,4 @@
-//! Going on without lost workers, in the same epoch. `journal/repairs.md` has the reasons.
+//! Going on without lost workers, in the same epoch. `journal/repairs.md` and `journal/refills.md` have the reasons.
 //!
 //! A repair ends a term wherever its workers are. The *stable* superstep is the last that all survivors have staged.
 //! Nobody passes the barrier after staging until everybody has staged, so each survivor either has that superstep
@@ -7,13 +7,15 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use tidewater_compute::exchange::{Channel, Outbox};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::publish::Published;
+use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::results::{Proof, Traffic};
+use tidewater_protocol::results::{Proof, Summary, Traffic};
 
 use super::Driver;
 use super::terms::BytesSent;
@@ -32,6 +34,22 @@ pub(super) struct Staged {
     pub log_checksum: u64,
 }
 
+/// What every worker must know of the stable superstep.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stable {
+    /// In that superstep's term.
+    pub epoch: Arc<Epoch>,
+    summary: Arc<Summary>,
+    log_checksum: u64,
+}
+
+impl Stable {
+    pub(super) fn of(Staged { results, log_checksum }: &Staged) -> Self {
+        let (epoch, summary) = (Arc::clone(&results.table.layout().epoch), Arc::clone(&results.summary));
+        Self { epoch, summary, log_checksum: *log_checksum }
+    }
+}
+
 impl Staged {
     fn point(&self) -> Point {
         let Self { results, log_checksum } = self;
@@ -43,15 +61,10 @@ impl Staged {
 /// An epoch may end at any await, or by a program's panic, and the next may have a use for the graph.
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
-        let graph = match (&self.settled, self.core.as_paged()) {
-            (None, _) => None,
-            (_, Some(core)) => Some(Kept::Paged(Box::new(core.take_shard(self.peers)))),
-            // Nobody would serve the readers of pins while the graph is waiting.
-            _ if !self.is_between_supersteps || self.worker.pins.count() > 0 => None,
-            _ => {
-                let seal = self.core.counts().seal();
-                self.core.take_store(self.peers).map(|store| Kept::Lanes(store, seal))
-            }
+        let graph = match self.core.as_paged() {
+            _ if self.settled.is_none() => None,
+            Some(core) => Some(Kept::Paged(Box::new(core.take_shard(self.peers)))),
+            None => self.core.as_lanes().map(|core| Kept::Lanes(Box::new(core.take_shard(self.peers)))),
         };
         *self.worker.kept_graph.lock() = self
             .settled
@@ -74,6 +87,8 @@ impl Driver<'_> {
         let Some(staged) = self.staged.take() else { return Ok(()) };
         let summary = &staged.results.summary;
         let Some(core) = self.core.as_paged() else {
+            self.core.as_lanes().into_iter().for_each(|core| core.settle(self.peers));
+            self.tails.settle(self.peers);
             self.settled = Some(staged);
             return Ok(());
         };
@@ -87,29 +102,52 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// No repair is possible from now until the next superstep is settled.
+    /// On the core `paged`, no repair is possible from now until the next superstep is settled. Lanes can undo a full run.
     pub(super) fn stop_recording(&mut self) {
         if let Some(core) = self.core.as_paged() {
             core.stop_recording();
+            self.settled = None;
+            self.worker.status.note_unprotected();
         }
-        self.settled = None;
-        self.worker.status.note_unprotected();
+    }
+
+    /// Whether this worker could go on if another took the place of a silent one.
+    pub(super) fn can_be_refilled(&mut self) -> bool {
+        self.core.as_lanes().is_some() && self.settled.is_some() && self.peers.epoch().can_refill()
+    }
+
+    /// Tells the coordinators why it cannot go on, and keeps its graph until they order a repair or a new epoch.
+    pub(super) async fn await_repair(&mut self, error: &EpochError) -> (Arc<Epoch>, ControlState) {
+        tracing::info!(name: "repairs awaited", "waiting for a repair: {error}");
+        self.stop_leading();
+        self.worker.status.ask_for_repair(self.peers.epoch(), error);
+        self.core.serving(self.worker.status.next_repair()).await
+    }
+
+    fn stop_leading(&mut self) {
+        self.leader = None;
+        self.worker.leader_requests.open_for(None);
     }
 
     /// Begins the term of a repair. Another repair may drop this future too, at any await.
     pub(super) async fn repair(&mut self, epoch: &Arc<Epoch>, control: ControlState) -> Result<(), EpochError> {
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
-        self.leader = None;
-        self.worker.leader_requests.open_for(None);
+        self.stop_leading();
         self.completing = None;
         self.waves = Waves::new(None);
         self.checkpointer = Checkpointer::new(self.peers);
         self.enter_term(epoch);
 
-        let Staged { results: stable, log_checksum } = self.return_to_stable().await?;
-        self.publisher.go_back_to(&stable);
+        let survivors = self.agree_on_stable().await?;
+        let emptied = Vec::from_iter(epoch.ranks().filter(|rank| !survivors.contains(rank)));
+        let (stable, tasks) = match &self.settled {
+            _ if self.core.as_lanes().is_some() => self.assign_shares(&survivors).await.map(|it| (it.0, Some(it.1)))?,
+            Some(settled) if emptied.is_empty() => (Stable::of(settled), None),
+            _ => return Err(UNRECORDED),
+        };
+        self.settled.iter().for_each(|settled| self.publisher.go_back_to(&settled.results));
         self.tell_parts_of_term();
-        timer.end("undo");
+        timer.end("agree");
 
         // The leader's readers start now, and fetch the log while the vertices are being adopted.
         if self.peers.is_leader() {
@@ -118,73 +156,81 @@ impl Driver<'_> {
             self.leader = Some(Leader::new(self.peers, control, sequencer, edges, &self.worker.leader_requests));
             timer.end("sequencer");
         }
-        let adopted = self.adopt_lost_vertices(&stable).await?;
-        timer.end("adopt");
-
-        // After the adoption, so that a fallback names a missing piece if there is one too.
-        if !has_all_results(epoch, &stable.table.layout().epoch) {
-            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
-        }
-        let mut outbox = Outbox::default();
-        self.publisher.hand_over(self.peers, &[], &mut outbox);
-        self.publisher.take_over(&self.peers.exchange_in_bulk(outbox).await?)?;
-        timer.end("results");
-
-        if let Some(leader) = &mut self.leader {
-            leader.resume(&stable, log_checksum).await?;
-            timer.end("log");
-        }
-        timer.log_repair(epoch, stable.summary.stamp.superstep, adopted);
-        Ok(())
-    }
-
-    /// Agrees with the other survivors on the stable superstep, and settles it or undoes all that came after it.
-    async fn return_to_stable(&mut self) -> Result<Staged, EpochError> {
-        let proof = |staged: &Staged| staged.results.proof();
-        let mut outbox = Outbox::default();
-        outbox.broadcast(Channel::Plan, &self.staged.as_ref().or(self.settled.as_ref()).map(proof));
-        outbox.add(BytesSent::of(self.peers));
-        self.core.report_moves(&mut outbox);
-        let inbox = self.peers.exchange(outbox).await?;
-        let newest: Vec<Option<Proof>> = inbox.items(Channel::Plan).map_ok(|(_, proof)| proof).try_collect()?;
-        let agreed = newest.into_iter().min().flatten().ok_or(UNRECORDED)?;
-
-        if self.staged.as_ref().map(proof) == Some(agreed) {
-            self.settle()?;
-        } else {
-            self.staged = None;
-            self.core.as_paged().ok_or(UNRECORDED)?.undo(self.peers)?;
-        }
-        let stable = self.settled.clone().filter(|settled| proof(settled) == agreed).ok_or(UNRECORDED)?;
-
-        // The leader takes over the lost workers' counts, so that the epoch's totals do not fall.
-        if self.peers.is_leader() {
-            let summary = &stable.results.summary;
-            let BytesSent(sent) = inbox.sum();
-            self.peers.adopt_bytes_sent(
-                Traffic::ALL.map(|kind| summary.bytes_sent[kind as usize].saturating_sub(sent[kind as usize])),
-            );
-            self.core.adopt_moves(bytemuck::cast(summary.moves.saturating_sub(inbox.sum::<Moves>().into())));
-        }
-        Ok(stable)
-    }
-
-    /// Returns how many of them came to this worker.
-    async fn adopt_lost_vertices(&mut self, stable: &Published) -> Result<usize, EpochError> {
-        let (summary, core) = (&stable.summary, self.core.as_paged().ok_or(UNRECORDED)?);
-        let (checksums, adopted) =
-            core.adopt(self.peers, &stable.table.layout().epoch, summary.stamp.superstep).await?;
+        let (checksums, adopted) = match tasks {
+            Some(tasks) => self.refill(tasks, &mut timer).await.map(|it| (it.checksums, it.adopted.len()))?,
+            None => {
+                let core = self.core.as_paged().ok_or(UNRECORDED)?;
+                let adopted = core.adopt(self.peers, &stable.epoch, stable.summary.stamp.superstep).await?;
+                timer.end("adopt");
+                adopted
+            }
+        };
+        let Stable { epoch: before, summary, log_checksum } = &stable;
         if [checksums.edges(), checksums.activities()] != [summary.edge_checksum, summary.activity_checksum] {
             return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
         }
-        Ok(adopted)
+
+        // After the adoption, so that a fallback names a missing piece if there is one too.
+        if !has_all_results(&survivors, before) {
+            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
+        }
+        self.restore_results(&emptied, summary).await?;
+        timer.end("results");
+
+        if let Some(leader) = &mut self.leader {
+            self.core.serving(leader.resume(summary, before.term.number, *log_checksum)).await?;
+            timer.end("log");
+        }
+        timer.log_repair(epoch, summary.stamp.superstep, adopted);
+        Ok(())
+    }
+
+    /// Agrees with the others on the stable superstep, and settles it or gives up what came after it. Returns the
+    /// *survivors*, who have that superstep. Any other worker is left with nothing.
+    async fn agree_on_stable(&mut self) -> Result<Vec<Rank>, EpochError> {
+        let own = [&self.staged, &self.settled].map(|it| it.as_ref().map(|it| it.results.proof()));
+        let mut outbox = Outbox::default();
+        outbox.broadcast(Channel::Plan, &own);
+        let inbox = self.core.serving(self.peers.exchange(outbox)).await?;
+        let all: Vec<(Rank, [Option<Proof>; 2])> = inbox.items(Channel::Plan).try_collect()?;
+        let agreed = all.iter().filter_map(|(_, [staged, settled])| staged.or(*settled)).min().ok_or(UNRECORDED)?;
+
+        if own[0] == Some(agreed) {
+            self.settle()?;
+        } else if own[1] == Some(agreed) {
+            self.staged = None;
+            // Lanes undo later, while the lost shares are being loaded.
+            self.core.as_paged().into_iter().try_for_each(|core| core.undo(self.peers))?;
+        } else {
+            (self.staged, self.settled, self.tails) = Default::default();
+            (self.core, self.saved_sequencer) = (self.worker.cores.empty(self.peers)?, Default::default());
+        }
+        Ok(all.iter().filter(|(_, proofs)| proofs.contains(&Some(agreed))).map(|&(rank, _)| rank).sorted().collect())
+    }
+
+    /// Gives every bucket of results its two copies again. The leader takes over the lost workers' counts, so that the
+    /// epoch's totals do not fall.
+    async fn restore_results(&mut self, emptied: &[Rank], stable: &Summary) -> Result<(), EpochError> {
+        let mut outbox = Outbox::default();
+        self.publisher.hand_over(self.peers, emptied, &mut outbox);
+        outbox.add(BytesSent::of(self.peers));
+        self.core.report_moves(&mut outbox);
+        let inbox = self.core.serving(self.peers.exchange_in_bulk(outbox)).await?;
+        if self.peers.is_leader() {
+            let BytesSent(sent) = inbox.sum();
+            self.peers.adopt_bytes_sent(
+                Traffic::ALL.map(|kind| stable.bytes_sent[kind as usize].saturating_sub(sent[kind as usize])),
+            );
+            self.core.adopt_moves(bytemuck::cast(stable.moves.saturating_sub(inbox.sum::<Moves>().into())));
+        }
+        self.publisher.take_over(&inbox)
     }
 }
 
 /// Whether every bucket has a holder of the `stable` term among the `survivors`. A coordinator goes by the last term that
 /// it logged, whose handover may have been undone. Lost rows would be missed later, but a lost ranking would not.
-fn has_all_results(survivors: &Epoch, stable: &Epoch) -> bool {
-    stable.buckets().runs().iter().all(|run| run.holders.ranks().any(|rank| survivors.has_rank(rank)))
+fn has_all_results(survivors: &[Rank], stable: &Epoch) -> bool {
+    stable.buckets().runs().iter().all(|run| run.holders.ranks().any(|rank| survivors.contains(&rank)))
 }
 
 #[cfg(test)]
@@ -204,6 +250,7 @@ mod tests {
         let stable = moved(&earlier, 0..RANKING_BUCKET, 0, 1);
         let logged = moved(&stable, RANKING_BUCKET..BUCKETS, 0, 1);
         let survivors = Amendment::repair(&logged, vec![2, 3], vec![], "lost").unwrap().apply_to(&logged).unwrap();
+        let survivors = Vec::from_iter(survivors.ranks());
         assert!(has_all_results(&survivors, &logged) && !has_all_results(&survivors, &stable));
     }
 }

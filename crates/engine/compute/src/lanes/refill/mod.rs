@@ -24,7 +24,7 @@ pub use self::orphans::Line;
 use self::orphans::Orphans;
 use super::apply::Shard;
 use super::rounds::Programs;
-use crate::directory::Checksums;
+use crate::directory::{Checksums, Now};
 use crate::exchange::{Aggregate, Channel, Outbox, Peers};
 
 /// What has been lost. Every worker must have the same.
@@ -83,6 +83,9 @@ pub async fn refill(
 
     let mut orphans = Orphans::place(orphans, peers, loss, &mut outbox);
     shard.hand_over(peers, &mut outbox);
+    if loss.has_lost(peers.epoch().leader()) && loss.survivors.first() == Some(&peers.rank()) {
+        outbox.add(Now(shard.store().now().into()));
+    }
     if programs.is_started() {
         programs.hand_over(peers, &mut outbox);
     } else {

@@ -66,7 +66,7 @@ impl<P: Program> Records<P> {
         })?;
         replaced.clear();
         replaced.shrink_to(KEPT_WORDS);
-        due.iter_mut().for_each(Vec::clear);
+        due.iter_mut().filter(|_| step == UndoStep::Undo).for_each(Vec::clear);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Random histories on 1 to 5 workers of 1 to 5 lanes, with moves. After every superstep, all that has been published
 //! must equal a plain run.
 
+mod losses;
 pub(crate) mod probe;
 
 use std::cmp::Reverse;
@@ -18,7 +19,8 @@ use self::probe::Probe;
 use super::Programs;
 use crate::Catalog;
 use crate::cores::CoreKind;
-use crate::exchange::{Peers, in_memory};
+use crate::directory::Checksums;
+use crate::exchange::{Outbox, Peers, in_memory};
 use crate::lanes::apply::Shard;
 use crate::lanes::apply::tests::{Dice, Scatter, Wave};
 use crate::migrate::Migrator;
@@ -119,6 +121,8 @@ struct Held {
     hubs: Vec<VertexId>,
     is_full_run: bool,
     publications: Vec<Publication>,
+    /// Whether a refill has followed that computed only the lost vertices.
+    is_refilled: bool,
 }
 
 fn held(shard: &Shard) -> Held {
@@ -137,7 +141,9 @@ fn held(shard: &Shard) -> Held {
     held
 }
 
-async fn run(mut peers: Peers, catalog: &Catalog, mut history: History) -> Result<Vec<Held>, EpochError> {
+/// Workers are lost only if there is somewhere to keep what they have `saved`.
+async fn run(mut peers: Peers, catalog: &Catalog, mut history: History, saved: Option<&losses::Saved>) -> Result<Vec<Held>, EpochError> {
+    let mut fate = Dice(mix(history.dice.0));
     let specs = peers.epoch().settings.programs.clone();
     let (mut shard, mut programs) = (Shard::empty(&peers), Programs::new(catalog, &specs, &peers)?);
     let (mut migrator, mut supersteps) = (Migrator::new(Box::new(Scatter(0))), Vec::new());
@@ -156,7 +162,12 @@ async fn run(mut peers: Peers, catalog: &Catalog, mut history: History) -> Resul
         }
         let publications = programs.run(&mut peers, &mut shard).await?;
         shard.commit();
-        supersteps.push(Held { is_full_run, publications, ..held(&shard) });
+        let mut held = Held { is_full_run, publications, ..held(&shard) };
+        if let Some(saved) = saved.filter(|_| fate.below(3) == 0) {
+            let parts = (&mut peers, &mut shard, &mut programs);
+            held.is_refilled = losses::lose(parts, (catalog, saved), &history, &mut fate).await?;
+        }
+        supersteps.push(held);
         if history.dice.below(2) == 0 {
             let loads = &vec![LoadReport::default(); peers.size()];
             let step = MigrationStep { rank: peers.rank(), loads, load_allowance: 1, effort: 1.0 };
@@ -168,6 +179,12 @@ async fn run(mut peers: Peers, catalog: &Catalog, mut history: History) -> Resul
 
 /// Returns how often a vertex stopped being a hub.
 fn agrees_with_plain_runs(seed: u64, people: u64) -> usize {
+    agrees_with_or_without_losses(seed, people, false).0
+}
+
+/// The same, and how many refills computed only the lost vertices.
+fn agrees_with_or_without_losses(seed: u64, people: u64, has_losses: bool) -> (usize, usize) {
+    let saved = has_losses.then(losses::Saved::default);
     let mut dice = Dice(mix(seed));
     let (workers, window) = (1 + dice.below(5) as usize, dice.pick(&[None, Some(WINDOW), Some(WINDOW)]));
     let catalog = catalog(dice.pick(&[TriangleLimit::Neighbours, TriangleLimit::Callers]));
@@ -177,10 +194,11 @@ fn agrees_with_plain_runs(seed: u64, people: u64) -> usize {
     let by_worker = in_memory(workers, settings, async |peers| {
         let lanes = Lanes::shuffled(1 + mix_all([seed, peers.rank() as u64]) as usize % 5, seed);
         let history = History { dice: Dice(dice.0), people, has_window: window.is_some(), now: 1_800_000_000 };
-        run(peers.with_lanes(lanes), &catalog, history).await
+        run(peers.with_lanes(lanes), &catalog, history, saved.as_ref()).await
     });
     let mut by_worker = by_worker.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
 
+    let refills = by_worker[0].iter().filter(|held| held.is_refilled).count();
     let schemas = catalog.schemas(&specs).unwrap();
     let mut shown = vec![(BTreeMap::<VertexId, Row>::new(), BTreeMap::<u64, (u64, Row)>::new()); specs.len()];
     let (mut hubs, mut demotions) = (Vec::new(), 0);
@@ -219,7 +237,7 @@ fn agrees_with_plain_runs(seed: u64, people: u64) -> usize {
             assert!(ranking.iter().map(|it| &it.1).eq(&expected.ranking), "seed {seed}, superstep {superstep}");
         }
     }
-    demotions
+    (demotions, refills)
 }
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
@@ -236,6 +254,17 @@ fn graphs_whose_hubs_come_and_go_agree_with_plain_runs() {
     let seeds = seeds(21);
     let demotions: usize = seeds.clone().map(|seed| agrees_with_plain_runs(seed, 1_400)).sum();
     assert!(demotions >= seeds.count() / 2, "only {demotions} hubs have shrunk");
+}
+
+#[test]
+fn small_graphs_agree_with_plain_runs_through_undoing_and_refills() {
+    let refills = |seed| agrees_with_or_without_losses(seed, [8, 30, 200][seed as usize % 3], true).1;
+    assert!(seeds(140).map(refills).sum::<usize>() > seeds(140).count());
+}
+
+#[test]
+fn graphs_with_hubs_agree_with_plain_runs_through_undoing_and_refills() {
+    assert!(seeds(14).map(|seed| agrees_with_or_without_losses(seed, 1_400, true).1).sum::<usize>() > seeds(14).count());
 }
 
 /// Random moves leave a mirror of every large vertex on every worker, so these histories keep its neighbours together.
