@@ -15,6 +15,7 @@ use tidewater_protocol::results::Trigger;
 use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::sources::Sources;
+use tidewater_protocol::store::checkpoint_keys::is_key_of;
 
 use crate::WorkerState;
 use crate::alert_searches::AlertSearches;
@@ -92,6 +93,8 @@ impl WorkerService {
                 });
                 reply.with(self.for_peer(object).await)
             }
+            ToWorker::Cached { key, reply } if !self.worker.status.epoch().is_some_and(|it| is_key_of(it.cluster, &key)) => reply.with(None),
+            ToWorker::Cached { key, reply } => reply.with(host.cache.get(&key).await.ok()),
             ToWorker::StoreList { folder, reply } => reply.with(self.for_peer(host.store.list(&folder)).await),
             ToWorker::StorePut { key, object, reply } => reply.with(self.for_peer(host.store.put(&key, object)).await),
             ToWorker::Checks { slow_asker, reply } => reply.with(self.worker.findings.lock().exchange(slow_asker)),

@@ -2,7 +2,6 @@
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use tidewater_worker::CoreKind;
 
 use super::scripted::*;
 use super::{Scenario, calm, storm};
@@ -11,19 +10,9 @@ use crate::load::Load;
 use crate::stream::Stream;
 
 impl Scenario {
-    /// Whether its own script waits for the pieces and undo records that only the paged core keeps.
-    fn needs_pieces(self) -> bool {
-        use Scenario::*;
-        let repairs = [RepairedLosses, LossDuringRepair, NeedlessRepairs, UndoneResults, FailedRepair, CheckedRepair];
-        repairs.contains(&self) || matches!(self, KeptGraph | ReturnInAnOutage)
-    }
-
     /// Boxed, since one future that could hold any script would overflow the stack.
     pub(super) fn script(self, load: &Load) -> LocalBoxFuture<'_, Verdict> {
         match self {
-            _ if load.cluster.world.core == CoreKind::Lanes && self.needs_pieces() => {
-                repairs::losses_without_pieces(load).boxed_local()
-            }
             Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).boxed_local(),
             Self::CalmFields | Self::CalmScoredFields => calm::run(load, Vec::new()).boxed_local(),
             Self::StormFields | Self::StormScoredFields => storm::with_imports(load).boxed_local(),

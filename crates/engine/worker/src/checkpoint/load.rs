@@ -8,24 +8,28 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_cluster::store::{Loss, read_again};
 use tidewater_compute::cores::{Loaded, Shape};
-use tidewater_host::{Host, RETRY_PAUSE, StoreError};
+use tidewater_host::{Address, Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
+use tidewater_protocol::messages::to_worker;
+use tidewater_protocol::rpc::ask;
 use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 
 use super::tail::{Chain, Share};
 use super::unpack::{Compressed, Unpacking};
 use crate::leader::Sequencer;
-use crate::limits::checkpoint_load::STORE_PATIENCE;
+use crate::limits::checkpoint_load::{HOLDER_LIMIT, STORE_PATIENCE};
 
 const FETCHES_AT_ONCE: usize = 32;
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
     memory: MemoryGuard,
+    /// A worker whose cache is asked before the store.
+    holder: Option<Address>,
     /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
     down_since: Mutex<Option<Duration>>,
     awaited: Mutex<Option<String>>,
@@ -39,10 +43,16 @@ impl<'a> Loader<'a> {
         Self {
             host,
             memory: memory.clone(),
+            holder: None,
             down_since: Mutex::default(),
             awaited: Mutex::default(),
             retry_turn: Default::default(),
         }
+    }
+
+    /// The same, with the help of a worker that may have cached the objects.
+    pub(crate) fn asking(self, holder: Option<Address>) -> Self {
+        Self { holder, ..self }
     }
 
     /// The graph that one worker held. `end_stage` is told as each stage ends.
@@ -159,6 +169,12 @@ impl<'a> Loader<'a> {
     async fn fetch(&self, key: String) -> Result<Compressed, EpochError> {
         self.memory.check()?;
         if let Some(contents) = self.cached(&key).await {
+            return Ok(contents);
+        }
+        if let Some(holder) = &self.holder
+            && let Some(Some(object)) = ask(self.host, holder, &to_worker::Cached { key: key.clone() }, HOLDER_LIMIT).await
+            && let Ok(contents) = Compressed::of(&key, &object)
+        {
             return Ok(contents);
         }
         let mut turn = None;

@@ -14,7 +14,7 @@ use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, Send
 use tidewater_graph::Journal;
 use tidewater_host::Task;
 use tidewater_model::Rank;
-use tidewater_protocol::epoch::Member;
+use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
 
 use super::load::Loader;
@@ -63,6 +63,11 @@ struct Held {
 }
 
 impl Tails {
+    /// Whether holders copy the saved objects too. Where another replica serves meanwhile, that would not pay.
+    pub(crate) fn are_cached(epoch: &Epoch) -> bool {
+        epoch.replicas == 1
+    }
+
     /// Comes between the graph's commit and its barrier, at which the journal starts again.
     pub(crate) fn cut(&mut self, peers: &Peers, graph: &mut dyn Saveable, barrier: Option<Barrier>) -> Cut {
         let (closing, journal) = (Journal::closing_part(&graph.counts()), graph.journal());
@@ -109,7 +114,7 @@ impl Tails {
             let held = self.held.entry(owner).or_insert(before.remove(&owner).unwrap_or_default());
             whole.into_iter().for_each(|whole| held.tail = whole);
             held.tail.push(step, bytes_max);
-            if peers.epoch().replicas == 1 {
+            if Self::are_cached(peers.epoch()) {
                 held.keep_caching(peers, owner);
             }
             held.best_chain().map(Chain::head).into_iter().for_each(|head| held.tail.forget_before(head));

@@ -8,6 +8,7 @@ use tidewater_compute::cores::{CoreKind, Loaded, Shape};
 use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
 use tidewater_compute::lanes::LanesCore;
 use tidewater_compute::lanes::refill::{Loss, Refill};
+use tidewater_host::Address;
 use tidewater_model::Rank;
 use tidewater_protocol::error::EpochError;
 
@@ -21,8 +22,8 @@ const NO_TAIL: EpochError = EpochError::CannotRepair("a lost worker's tail was l
 /// What one worker has to do with the lost shares.
 pub(super) struct Tasks {
     loss: Loss,
-    /// That of its own rank, if it is a stand-in.
-    inherited: Option<Share>,
+    /// That of its own rank, if it is a stand-in, after the rank of the worker that has held it.
+    inherited: Option<(Rank, Share)>,
     /// Those that it is to share out, by their ranks.
     orphans: Vec<(Rank, Share)>,
 }
@@ -56,7 +57,7 @@ impl Driver<'_> {
         }
         held.retain(|&(owner, _)| !self.peers.epoch().has_rank(owner));
         let loss = Loss { before: stable.epoch.clone(), survivors: survivors.to_vec(), orphans: held };
-        let inherited = inbox.items(Channel::Tails).next().transpose()?.map(|(_, share)| share);
+        let inherited = inbox.items(Channel::Tails).next().transpose()?;
         Ok((stable, Tasks { loss, inherited, orphans }))
     }
 
@@ -66,8 +67,10 @@ impl Driver<'_> {
         if !loss.has_lost(self.peers.rank()) {
             self.core.as_lanes().expect(LANES).undo(self.peers)?;
             timer.end("undo");
-        } else if let Some(share) = inherited {
-            let graph = self.load(self.peers.rank(), &share, timer).await?;
+        } else if let Some((holder, share)) = inherited {
+            let epoch = self.peers.epoch();
+            let holder = Tails::are_cached(epoch).then(|| epoch.member(holder).address.clone());
+            let graph = self.load(self.peers.rank(), &share, holder, timer).await?;
             (self.core, self.tails) = (self.worker.cores.open(self.peers, graph)?, Tails::inheriting(share));
             timer.end("index");
         }
@@ -76,7 +79,7 @@ impl Driver<'_> {
 
         let mut stores = Vec::new();
         for (owner, share) in orphans {
-            stores.push(self.load(owner, &share, timer).await?.into_store());
+            stores.push(self.load(owner, &share, None, timer).await?.into_store());
         }
         let core: &mut LanesCore = self.core.as_lanes().expect(LANES);
         let refill = core.refill(self.peers, &loss, stores).await.map_err(|error| match error {
@@ -88,9 +91,9 @@ impl Driver<'_> {
         Ok(refill)
     }
 
-    async fn load(&mut self, owner: Rank, share: &Share, timer: &mut PhaseTimer) -> Result<Loaded, EpochError> {
+    async fn load(&mut self, owner: Rank, share: &Share, holder: Option<Address>, timer: &mut PhaseTimer) -> Result<Loaded, EpochError> {
         let Self { peers, core, .. } = self;
-        let (loader, shape) = (Loader::new(peers.host(), peers.memory()), Shape::of(CoreKind::Lanes, peers));
+        let (loader, shape) = (Loader::new(peers.host(), peers.memory()).asking(holder), Shape::of(CoreKind::Lanes, peers));
         let loading = loader.share(peers.epoch(), owner, share, &shape, |stage| timer.end(stage));
         let loaded = core.serving(loading).await.map_err(|error| {
             tracing::info!(owner, "could not load a lost worker's share: {error}");

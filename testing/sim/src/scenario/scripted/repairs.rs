@@ -16,6 +16,7 @@ use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::CANNOT_REPAIR;
 use tidewater_protocol::settings::Limits;
 use tidewater_protocol::term::Amendment;
+use tidewater_worker::CoreKind;
 
 use super::terms::{await_amendment, while_answered};
 use super::turns::until;
@@ -189,13 +190,16 @@ pub(crate) async fn undone_results(load: &Load) -> Verdict {
     stays_in_epoch(load, epoch.number).await
 }
 
-/// Two workers that hold pieces of each other die together. Either the coordinator sees that, or the survivors do.
+/// A worker dies together with one that holds a piece of it, or its tail. Either the coordinator sees that, or the survivors do.
 pub(crate) async fn failed_repair(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     warm_up(load).await?;
     let epoch = protected(cluster).await?;
-    let pairs =
-        epoch.ranks().flat_map(|owner| epoch.piece_holders(owner).into_iter().map(move |holder| vec![owner, holder]));
+    let holders = |owner| match cluster.world.core {
+        CoreKind::Paged => epoch.piece_holders(owner),
+        CoreKind::Lanes => Vec::from_iter(epoch.tail_holder(owner)),
+    };
+    let pairs = epoch.ranks().flat_map(|owner| holders(owner).into_iter().map(move |holder| vec![owner, holder]));
     let lost = cluster.world.rng().choice(Vec::from_iter(pairs)).expect("every worker has holders");
     let nodes = lost.iter().map(|&rank| node_of(cluster, epoch.member(rank))).collect();
     let recovering = async {
@@ -234,36 +238,6 @@ pub(crate) async fn checked_repair(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Workers that keep no pieces are lost at any moment, or are told to repair all the same. Each time their epoch ends.
-pub(crate) async fn losses_without_pieces(load: &Load) -> Verdict {
-    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
-    warm_up(load).await?;
-    for _ in 0..3 {
-        recovery(load).await?;
-        let epoch = cluster.control().newest_epoch().cloned().expect("the cluster has started");
-        let victim = rng.choice(Vec::from_iter(epoch.ranks())).expect("an epoch has members");
-        let ending = async {
-            until(cluster, "progress", "the epoch ended", |state| state.epoch_number() > epoch.number).await?;
-            progress(load, GATEWAYS[0]).await
-        };
-        let harming = async {
-            aim(cluster, &mut rng).await;
-            let lost = vec![node_of(cluster, epoch.member(victim))];
-            let fault = if rng.bool() { Fault::Crash(lost, Disk::Lost) } else { Fault::Freeze(lost) };
-            if let Some(repair) =
-                Amendment::repair(&epoch, vec![victim], Vec::new(), "it is lost").filter(|_| rng.bool())
-            {
-                drop(operator_host(cluster).control.append(ControlRecord::Amend(Box::new(repair)).encode()).await);
-            }
-            fault.during(cluster, ending).await
-        };
-        load.during(Box::pin(harming)).await?;
-    }
-    let repairs = cluster.control().repairs().clone();
-    require!("fell back", repairs.completed == 0, "{repairs:?}");
-    recovery(load).await
-}
-
 /// Plays a scene under load, once every worker is protected. Every read must be answered, and the epoch must go on.
 async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verdict {
     load.asks_for_full_runs.store(false, Ordering::Relaxed);
@@ -279,7 +253,7 @@ async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verd
     stays_in_epoch(load, epoch).await
 }
 
-/// Waits until the epoch has all its workers, and the coordinators have heard that each could be rebuilt from pieces.
+/// Waits until the epoch has all its workers, and the coordinators have heard that each could be rebuilt.
 pub(super) async fn protected(cluster: &Cluster) -> Result<Arc<Epoch>, Violation> {
     let deadline = cluster.world.now() + PATIENCE;
     loop {
