@@ -819,6 +819,21 @@ fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
 }
 
 #[test]
+fn on_lanes_lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
+    let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked"];
+    let ways = ["shares that stand-ins loaded", "shares that were shared out", "refills of the lost vertices alone"];
+    passes_on_lanes(Scenario::RepairedLosses, 120, &[&reached[..], &ways].concat());
+    passes_on_lanes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
+    passes_on_lanes(Scenario::NeedlessRepairs, 120, &["repairs"]);
+}
+
+#[test]
+fn on_lanes_a_loss_is_refilled_during_a_full_run_and_while_the_store_is_down() {
+    passes_on_lanes(Scenario::LossesDuringFullRuns, 30, &["refills that were full runs"]);
+    passes_on_lanes(Scenario::LossesInAnOutage, 20, &["shares that stand-ins loaded", "shares that were shared out"]);
+}
+
+#[test]
 fn a_repair_takes_back_what_only_some_homes_had_staged() {
     passes(Scenario::UndoneResults, 10, &["repairs"]);
 }

@@ -5,6 +5,7 @@ mod lane_rounds_bugs;
 mod lanes_bugs;
 mod log_bugs;
 mod planting;
+mod refill_bugs;
 mod undo_bugs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use self::lane_rounds_bugs::LANE_ROUNDS_BUGS;
 use self::lanes_bugs::LANES_BUGS;
 use self::log_bugs::LOG_BUGS;
 use self::planting::{Bug, SWITCH, plant};
+use self::refill_bugs::REFILL_BUGS;
 use self::undo_bugs::UNDO_BUGS;
 use crate::parallel;
 
@@ -37,7 +39,7 @@ const ON_LANES: &str = " on lanes";
 const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "graph", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
-    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANE_ROUNDS_BUGS).chain(LANES_BUGS)
+    BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANE_ROUNDS_BUGS).chain(LANES_BUGS).chain(REFILL_BUGS)
 }
 
 /// Checks that every bug still has its one place in the code, and its scenario.

@@ -50,8 +50,8 @@ pub use table::Table;
 // What both cores have in common, down to the bytes of a checkpoint.
 pub use tidewater_graph::check::{self, crc};
 pub use tidewater_graph::{
-    ActivityPatch, CannotUndo, Checked, Clock, Counts, EdgePair, Entry, EntryBuffer, Journal, MINUTE, MigratedVertex, NoteCounts,
-    Place, Sign, Slot, StoredActivity, TimedWeight, UndoLog, UndoStep, VertexRef, activity_checksum, edge_checksum, ensure_parity,
-    owner_checksum, prefetch, prefetch_all,
+    ActivityPatch, CannotUndo, Checked, Clock, Counts, EdgePair, Entry, EntryBuffer, Journal, MINUTE, MigratedVertex,
+    NoteCounts, Place, Sign, Slot, StoredActivity, TimedWeight, UndoLog, UndoStep, VertexRef, activity_checksum,
+    edge_checksum, ensure_parity, owner_checksum, prefetch, prefetch_all,
 };
 pub use tie::{Degrees, Tie, Ties};

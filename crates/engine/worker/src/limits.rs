@@ -29,8 +29,8 @@ pub(crate) mod checkpoint_load {
 
     /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
     pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(10);
-    /// How long a stand-in waits for an object from the holder of its share, before it turns to the store.
-    pub(crate) const HOLDER_LIMIT: Duration = Duration::from_secs(3);
+    /// How long a worker waits for an object from a peer's cache, before it turns to the store.
+    pub(crate) const PEER_LIMIT: Duration = Duration::from_secs(3);
 }
 
 pub(crate) mod checkpoint_inventory {

@@ -93,7 +93,11 @@ impl WorkerService {
                 });
                 reply.with(self.for_peer(object).await)
             }
-            ToWorker::Cached { key, reply } if !self.worker.status.epoch().is_some_and(|it| is_key_of(it.cluster, &key)) => reply.with(None),
+            ToWorker::Cached { key, reply }
+                if !self.worker.status.epoch().is_some_and(|it| is_key_of(it.cluster, &key)) =>
+            {
+                reply.with(None)
+            }
             ToWorker::Cached { key, reply } => reply.with(host.cache.get(&key).await.ok()),
             ToWorker::StoreList { folder, reply } => reply.with(self.for_peer(host.store.list(&folder)).await),
             ToWorker::StorePut { key, object, reply } => reply.with(self.for_peer(host.store.put(&key, object)).await),

@@ -123,7 +123,8 @@ impl EpochStatus {
             let at_work =
                 state.epoch.as_ref().filter(|it| it.number == epoch.number && it.members.contains(&self.member));
             // A stand-in begins with nothing, even if it still has what it had before it was lost.
-            let has_survived = epoch.members.contains(&self.member) && !control.replica(replica).is_joining(&self.member);
+            let has_survived =
+                epoch.members.contains(&self.member) && !control.replica(replica).is_joining(&self.member);
             if at_work.is_some() && epoch.term.is_repair() && has_survived {
                 state.trouble = state.trouble.take().filter(|_| !state.term.can_refill);
                 state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
@@ -317,6 +318,36 @@ mod tests {
         for (replica, view, followed) in [(0, &control, 2), (1, &control, 2), (1, &later, 1), (0, &control, 1)] {
             status.adopt(replica, view.clone());
             assert_eq!(status.epoch().unwrap().number, followed);
+        }
+    }
+
+    #[test]
+    fn a_repair_ends_the_wait_of_a_survivor_and_a_worker_that_stands_in_for_itself_begins_again() {
+        use futures::FutureExt;
+        use tidewater_protocol::control::{ControlRecord, Declaration};
+
+        let epoch = Arc::new(Epoch::on_machines("abcd".chars()));
+        let declare = |superstep| ControlRecord::Declare {
+            epoch: 1,
+            term: 0,
+            declaration: Declaration { superstep, ..Default::default() },
+        };
+        let mut before = ControlState::default();
+        for record in [ControlRecord::Claim(Arc::clone(&epoch)), declare(1), declare(2)] {
+            before.apply(before.position() + 1, record);
+        }
+        let repair = tidewater_protocol::term::Amendment::repair(&epoch, vec![2], vec![epoch.member(2).clone()], "");
+        let mut after = before.clone();
+        after.apply(after.position() + 1, ControlRecord::Amend(Box::new(repair.unwrap())));
+        for (rank, has_survived) in [(0, true), (2, false)] {
+            let status = EpochStatus::new(&MemoryCluster::default().host().runtime, epoch.member(rank), 0);
+            status.adopt(0, before.clone());
+            status.next_assignment().now_or_never().unwrap();
+            status.note_can_refill(&epoch, true);
+            status.ask_for_repair(&epoch, &EpochError::Silent(1));
+            assert!(status.is_at_work().is_err() && status.adopt(0, after.clone()) && status.is_at_work().is_ok());
+            let news = [status.next_repair().now_or_never(), status.next_assignment().now_or_never()];
+            assert_eq!(news.map(|it| it.is_some()), [has_survived, !has_survived]);
         }
     }
 

@@ -269,7 +269,7 @@ requests! {
         /// The scores of those buckets, or of the first that have `limit` between them, and their completed superstep.
         /// `None` as for `Vertices`.
         Scores { proof: Proof, buckets: BucketSet, limit: u64 } -> Option<(Superstep, BucketScores)>;
-        /// An object of a checkpoint, if it is in its cache. A stand-in asks the holder of its share for those.
+        /// An object of a checkpoint, if it is in its cache. Stand-ins and the holders of tails ask for those.
         Cached { key: String } -> Option<bytes::Bytes>;
     }
 }

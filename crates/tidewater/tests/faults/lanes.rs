@@ -2,12 +2,13 @@
 
 use tidewater_harness::Node;
 
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, SUSPICION, WINDOW};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, SUSPICION, WHOLE_RECOVERIES, WINDOW};
 use crate::resizing::await_status;
 
 #[test]
 fn the_core_of_lanes_recovers_from_lost_workers_and_each_core_from_the_others_checkpoints() {
-    let options = |own: [&'static str; 3]| [&own[..], &[SUSPICION, WINDOW, ALWAYS_CHECKPOINTING]].concat();
+    let options =
+        |own: [&'static str; 3]| [&own[..], &[SUSPICION, WINDOW, ALWAYS_CHECKPOINTING, WHOLE_RECOVERIES]].concat();
     let mut fixture = Fixture::start(&options(["--workers=3", "--core=lanes", "--threads=3"]));
     for (position, is_killed) in [(2, true), (0, true), (1, false)] {
         let lost = fixture.node(&fixture.await_workers(3)[position]);

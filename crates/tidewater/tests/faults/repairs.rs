@@ -7,21 +7,31 @@ use crate::fixture::{ALWAYS_CHECKPOINTING, FRAUD, Fixture, SUSPICION, WINDOW};
 use crate::resizing::await_status;
 
 fn await_protected(fixture: &Fixture, workers: u64) -> Value {
-    await_status(fixture, "every worker's pieces", |status| status["repairs"]["protected_workers"] == workers)
+    await_status(fixture, "every worker to be protected", |status| status["repairs"]["protected_workers"] == workers)
 }
 
 #[test]
 fn workers_and_leaders_that_die_or_freeze_are_repaired_in_place() {
-    lose_workers(FRAUD);
+    lose_workers(&[FRAUD, "--core=lanes", "--threads=2"]);
 }
 
 #[test]
 fn the_learned_score_is_repaired_in_place() {
-    lose_workers(SUSPICION);
+    lose_workers(&[SUSPICION, "--core=lanes", "--threads=2"]);
 }
 
-fn lose_workers(programs: &str) {
-    let fixture = Fixture::start(&["--workers=4", programs, WINDOW, ALWAYS_CHECKPOINTING]);
+#[test]
+fn the_paged_core_repairs_from_its_pieces() {
+    lose_workers(&[FRAUD, "--core=paged"]);
+}
+
+#[test]
+fn the_paged_core_repairs_the_learned_score_from_its_pieces() {
+    lose_workers(&[SUSPICION, "--core=paged"]);
+}
+
+fn lose_workers(options: &[&str]) {
+    let fixture = Fixture::start(&[options, &["--workers=4", WINDOW, ALWAYS_CHECKPOINTING]].concat());
     let epoch = await_protected(&fixture, 4)["epoch"].clone();
     for (position, is_killed) in [(2, true), (0, true), (3, false), (0, false)] {
         let before = await_protected(&fixture, 4)["repairs"]["completed"].as_u64();
@@ -42,12 +52,13 @@ fn lose_workers(programs: &str) {
     await_protected(&fixture, 4);
     fixture.order(&["verify"]);
 
-    // Each of these holds a piece of the other.
+    // The second of these holds a piece of the first, or its tail.
     let pair = Vec::from_iter(fixture.await_workers(4)[1..3].iter().map(|name| fixture.node(name)));
     pair.iter().for_each(Node::freeze);
     pair.iter().for_each(Node::kill);
     fixture.carry_on("losing two workers at once");
     let status = await_status(&fixture, "the fallback to be counted", |status| status["repairs"]["fallbacks"] == 1);
-    assert!(status["repairs"]["last_fallback"].as_str().unwrap().contains("piece"), "{status}");
+    let lost = if options.contains(&"--core=paged") { "piece" } else { "tail" };
+    assert!(status["repairs"]["last_fallback"].as_str().unwrap().contains(lost), "{status}");
     fixture.assert_promises_held();
 }

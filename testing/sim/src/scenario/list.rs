@@ -338,4 +338,8 @@ pub enum Scenario {
     StormSpans,
     /// Storms, repairs, resizes and promotions, while switches screen calls from the gateways' memory
     Screenings,
+    /// On lanes, workers that are lost during full runs are refilled, whatever the programs
+    LossesDuringFullRuns,
+    /// On lanes, one worker after another is lost and refilled while the store is down
+    LossesInAnOutage,
 }

@@ -172,6 +172,8 @@ impl Scenario {
             Self::WaitingRetirement => reloads::waiting_retirement(load).boxed_local(),
             Self::SwitchWithoutAReplica => lost_replicas::switch_without_a_replica(load).boxed_local(),
             Self::CutOffZone => lost_replicas::cut_off_zone(load).boxed_local(),
+            Self::LossesDuringFullRuns => refills::losses_during_full_runs(load).boxed_local(),
+            Self::LossesInAnOutage => refills::losses_in_an_outage(load).boxed_local(),
             Self::UndoneResults => repairs::undone_results(load).boxed_local(),
         }
     }

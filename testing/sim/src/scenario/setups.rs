@@ -40,6 +40,8 @@ impl Scenario {
             }
             Self::FullStore | Self::FullLogs | Self::FullWorkers => return small_disks::setup(rng),
             Self::DeposedBroker => return deposed_broker::setup(rng),
+            Self::LossesDuringFullRuns => return refills::setup_for_full_runs(rng),
+            Self::LossesInAnOutage => return refills::setup_for_an_outage(rng),
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses
             | Self::CheckedRepair

@@ -82,7 +82,11 @@ impl Lane {
                 self.edit_head(slot, |head| head.flags = flags);
             }
             Record::Head { slot, place, flags } => {
-                if flags & flag::OWNED == 0 { self.make_mirror(slot) } else { self.make_owned(slot) }
+                if flags & flag::OWNED == 0 {
+                    self.make_mirror(slot)
+                } else {
+                    self.make_owned(slot)
+                }
                 self.before_head_changes(slot);
                 self.edit_head(slot, |head| (head.place, head.flags) = (place, flags));
             }

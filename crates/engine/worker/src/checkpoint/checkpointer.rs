@@ -157,7 +157,8 @@ impl Checkpointer {
     }
 
     fn note_saved(&mut self) {
-        let [delta, base] = [&self.delta, &self.base].map(|it| it.as_ref().filter(|it| !it.is_pending()).map(Upload::barrier));
+        let [delta, base] =
+            [&self.delta, &self.base].map(|it| it.as_ref().filter(|it| !it.is_pending()).map(Upload::barrier));
         if let Some(barrier) = delta.filter(|barrier| self.saved.last() != Some(barrier)) {
             if self.has_gap {
                 (self.saved, self.is_saved_based) = Default::default();
@@ -296,6 +297,28 @@ mod tests {
             });
             assert_eq!(outcome.unwrap(), [gaps]);
         }
+    }
+
+    #[test]
+    fn a_chain_has_what_has_been_saved_since_a_base_and_ends_at_a_gap() {
+        let outcome = in_memory(1, Settings::default(), async |mut peers| {
+            let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+            shard.commit();
+            let mut chains = Vec::new();
+            for (number, has_base, has_gap) in [(1, true, true), (2, false, false), (3, false, true), (4, true, false)]
+            {
+                has_gap.then(|| *shard.journal() = Journal::default());
+                checkpointer.save(
+                    Barrier { number, base: has_base.then_some(Urgency::Urgent) },
+                    &mut shard,
+                    None::<()>,
+                );
+                peers.host().runtime.sleep(Duration::from_secs(1)).await;
+                chains.push(checkpointer.chain().map(|chain| (chain.base, chain.deltas)));
+            }
+            Ok(chains)
+        });
+        assert_eq!(outcome.unwrap(), [[Some((1, vec![])), Some((1, vec![2])), None, Some((4, vec![]))]]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 use super::tail::{Chain, Share};
 use super::unpack::{Compressed, Unpacking};
 use crate::leader::Sequencer;
-use crate::limits::checkpoint_load::{HOLDER_LIMIT, STORE_PATIENCE};
+use crate::limits::checkpoint_load::{PEER_LIMIT, STORE_PATIENCE};
 
 const FETCHES_AT_ONCE: usize = 32;
 
@@ -29,7 +29,7 @@ pub(crate) struct Loader<'a> {
     host: &'a Host,
     memory: MemoryGuard,
     /// A worker whose cache is asked before the store.
-    holder: Option<Address>,
+    peer: Option<Address>,
     /// When the store began to fail, unless it has answered since. A long load must not count as a long outage.
     down_since: Mutex<Option<Duration>>,
     awaited: Mutex<Option<String>>,
@@ -43,7 +43,7 @@ impl<'a> Loader<'a> {
         Self {
             host,
             memory: memory.clone(),
-            holder: None,
+            peer: None,
             down_since: Mutex::default(),
             awaited: Mutex::default(),
             retry_turn: Default::default(),
@@ -51,8 +51,8 @@ impl<'a> Loader<'a> {
     }
 
     /// The same, with the help of a worker that may have cached the objects.
-    pub(crate) fn asking(self, holder: Option<Address>) -> Self {
-        Self { holder, ..self }
+    pub(crate) fn asking(self, peer: Option<Address>) -> Self {
+        Self { peer, ..self }
     }
 
     /// The graph that one worker held. `end_stage` is told as each stage ends.
@@ -135,8 +135,15 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
+    /// An object from this worker's cache, or else from the peer's. Such a one is then cached here too.
     async fn cached(&self, key: &str) -> Option<Compressed> {
-        Compressed::of(key, &self.host.cache.get(key).await.ok()?).ok()
+        if let Some(contents) = self.host.cache.get(key).await.ok().and_then(|it| Compressed::of(key, &it).ok()) {
+            return Some(contents);
+        }
+        let object = ask(self.host, self.peer.as_ref()?, &to_worker::Cached { key: key.into() }, PEER_LIMIT).await??;
+        let contents = Compressed::of(key, &object).ok()?;
+        drop(self.host.cache.put(key, object).await);
+        Some(contents)
     }
 
     /// What the leader saved of its own.
@@ -169,12 +176,6 @@ impl<'a> Loader<'a> {
     async fn fetch(&self, key: String) -> Result<Compressed, EpochError> {
         self.memory.check()?;
         if let Some(contents) = self.cached(&key).await {
-            return Ok(contents);
-        }
-        if let Some(holder) = &self.holder
-            && let Some(Some(object)) = ask(self.host, holder, &to_worker::Cached { key: key.clone() }, HOLDER_LIMIT).await
-            && let Ok(contents) = Compressed::of(&key, &object)
-        {
             return Ok(contents);
         }
         let mut turn = None;

@@ -176,7 +176,9 @@ impl Held {
         let (wanted, cached, is_done) = (chain.clone(), self.cached.clone(), Arc::new(AtomicBool::new(false)));
         let finished = Arc::clone(&is_done);
         let task = Task::spawn(&*peers.host().runtime, async move {
-            while let Err(error) = Loader::new(&host, &memory).cache(&epoch, owner, &wanted, cached.as_ref()).await {
+            let loader =
+                Loader::new(&host, &memory).asking(epoch.has_rank(owner).then(|| epoch.member(owner).address.clone()));
+            while let Err(error) = loader.cache(&epoch, owner, &wanted, cached.as_ref()).await {
                 tracing::debug!(owner, "could not copy another worker's checkpoint, and will try again: {error}");
                 host.runtime.sleep(RETRY_PAUSE_MAX).await;
             }

@@ -58,7 +58,12 @@ impl SavedSequencer {
 
 impl Leader {
     /// Reads the log up to the superstep of `term` that the workers have gone back to, whose records had this checksum.
-    pub(crate) async fn resume(&mut self, stable: &Arc<Summary>, term: u64, log_checksum: u64) -> Result<(), EpochError> {
+    pub(crate) async fn resume(
+        &mut self,
+        stable: &Arc<Summary>,
+        term: u64,
+        log_checksum: u64,
+    ) -> Result<(), EpochError> {
         self.pass_over(stable.stamp.cutoff, log_checksum).await?;
         self.control.read(|state| self.scheduler.resume(stable, term, state));
         self.cutoffs.iter_mut().for_each(|cutoffs| _ = cutoffs.note_cutoff(stable.stamp.cutoff));

@@ -73,6 +73,7 @@ impl Driver<'_> {
             let graph = self.load(self.peers.rank(), &share, holder, timer).await?;
             (self.core, self.tails) = (self.worker.cores.open(self.peers, graph)?, Tails::inheriting(share));
             timer.end("index");
+            tracing::debug!(name: "shares that stand-ins loaded", "loaded the share of its rank");
         }
         self.checkpointer.resume(self.tails.own_share(), self.core.graph());
         self.tails.resume(self.core.graph());
@@ -80,6 +81,7 @@ impl Driver<'_> {
         let mut stores = Vec::new();
         for (owner, share) in orphans {
             stores.push(self.load(owner, &share, None, timer).await?.into_store());
+            tracing::debug!(name: "shares that were shared out", owner, "loaded a share for the survivors");
         }
         let core: &mut LanesCore = self.core.as_lanes().expect(LANES);
         let refill = core.refill(self.peers, &loss, stores).await.map_err(|error| match error {
@@ -87,13 +89,28 @@ impl Driver<'_> {
             EpochError::OutOfMemory { .. } => EpochError::CannotRepair("a worker has no room for a refill"),
             _ => error,
         })?;
-        timer.end(if refill.is_full_run { "full run" } else { "compute" });
+        timer.end("compute");
+        match refill.is_full_run {
+            true => {
+                tracing::info!(name: "refills that were full runs", "some program could not be undone, so all was computed")
+            }
+            false => {
+                tracing::debug!(name: "refills of the lost vertices alone", "only the lost vertices were computed")
+            }
+        }
         Ok(refill)
     }
 
-    async fn load(&mut self, owner: Rank, share: &Share, holder: Option<Address>, timer: &mut PhaseTimer) -> Result<Loaded, EpochError> {
+    async fn load(
+        &mut self,
+        owner: Rank,
+        share: &Share,
+        holder: Option<Address>,
+        timer: &mut PhaseTimer,
+    ) -> Result<Loaded, EpochError> {
         let Self { peers, core, .. } = self;
-        let (loader, shape) = (Loader::new(peers.host(), peers.memory()).asking(holder), Shape::of(CoreKind::Lanes, peers));
+        let (loader, shape) =
+            (Loader::new(peers.host(), peers.memory()).asking(holder), Shape::of(CoreKind::Lanes, peers));
         let loading = loader.share(peers.epoch(), owner, share, &shape, |stage| timer.end(stage));
         let loaded = core.serving(loading).await.map_err(|error| {
             tracing::info!(owner, "could not load a lost worker's share: {error}");

@@ -17,6 +17,7 @@ pub(super) mod misleading_stores;
 pub(super) mod nodes;
 pub(super) mod programs;
 pub(super) mod readers;
+pub(super) mod refills;
 pub(super) mod reloads;
 pub(super) mod repairs;
 pub(super) mod replicas;

@@ -65,49 +65,46 @@ pub(crate) fn setup_without_fallbacks(rng: &mut Rng) -> Setup {
 
 /// A worker or a machine dies or freezes at any moment, three times. The last checkpoints are then recovered from.
 pub(crate) async fn repaired_losses(load: &Load) -> Verdict {
+    in_one_epoch(load, three_losses(load, load.cluster.world.rng())).await?;
+    Fault::Crash(load.cluster.workers(), Disk::Lost).during(&load.cluster, async {}).await;
+    recovery(load).await
+}
+
+/// Each loss must be noticed at once, and repaired.
+pub(super) async fn three_losses(load: &Load, mut rng: Rng) -> Verdict {
     let cluster = &load.cluster;
     let world = &cluster.world;
-    let mut rng = world.rng();
-    in_one_epoch(load, async {
-        for round in 0..3 {
-            let epoch = protected(cluster).await?;
-            if rng.u8(..4) == 0 {
-                let next_term = ControlRecord::Amend(Box::new(Amendment::after(&epoch)));
-                drop(operator_host(cluster).control.append(next_term.encode()).await);
-            }
-            aim(cluster, &mut rng).await;
-            let any = rng.choice(Vec::from_iter(epoch.ranks())).expect("an epoch has members");
-            let victim = epoch.member(pick(&mut rng, [epoch.leader(), epoch.ranking_home(), any, any]));
-            let mut lost = nodes_beside(cluster, &epoch, victim);
-            if rng.u8(..3) > 0 || lost.len() * 2 > epoch.members.len() {
-                lost = vec![node_of(cluster, victim)];
-            }
-            let control = cluster.control();
-            world.observer.count("machines lost", lost.len() > 1);
-            world.observer.count("leaders lost", lost.contains(&node_of(cluster, &epoch.members[Epoch::LEADER])));
-            world.observer.count("losses between two terms", control.replica(0).transition.is_some());
-            let fault = if rng.bool() { Fault::Crash(lost, Disk::Lost) } else { Fault::Freeze(lost) };
-            let repairing = async {
-                let noticed = world.within(FAILURE_TIMEOUT / 2, await_repair(cluster)).await;
-                // After a freeze, the next is waited for longer.
-                require!(
-                    "noticed",
-                    noticed.is_some() || round > 0,
-                    "no repair began within half of the failure timeout"
-                );
-                progress(load, GATEWAYS[0]).await?;
-                world.sleep_between(POLL_PAUSE, A_WHILE).await;
-                let repairs = cluster.control().repairs().clone();
-                require!("repaired", repairs.completed > control.repairs().completed, "{repairs:?}");
-                Ok(())
-            };
-            fault.during(cluster, repairing).await?;
+    for round in 0..3 {
+        let epoch = protected(cluster).await?;
+        if rng.u8(..4) == 0 {
+            let next_term = ControlRecord::Amend(Box::new(Amendment::after(&epoch)));
+            drop(operator_host(cluster).control.append(next_term.encode()).await);
         }
-        Ok(())
-    })
-    .await?;
-    Fault::Crash(cluster.workers(), Disk::Lost).during(cluster, async {}).await;
-    recovery(load).await
+        aim(cluster, &mut rng).await;
+        let any = rng.choice(Vec::from_iter(epoch.ranks())).expect("an epoch has members");
+        let victim = epoch.member(pick(&mut rng, [epoch.leader(), epoch.ranking_home(), any, any]));
+        let mut lost = nodes_beside(cluster, &epoch, victim);
+        if rng.u8(..3) > 0 || lost.len() * 2 > epoch.members.len() {
+            lost = vec![node_of(cluster, victim)];
+        }
+        let control = cluster.control();
+        world.observer.count("machines lost", lost.len() > 1);
+        world.observer.count("leaders lost", lost.contains(&node_of(cluster, &epoch.members[Epoch::LEADER])));
+        world.observer.count("losses between two terms", control.replica(0).transition.is_some());
+        let fault = if rng.bool() { Fault::Crash(lost, Disk::Lost) } else { Fault::Freeze(lost) };
+        let repairing = async {
+            let noticed = world.within(FAILURE_TIMEOUT / 2, await_repair(cluster)).await;
+            // After a freeze, the next is waited for longer.
+            require!("noticed", noticed.is_some() || round > 0, "no repair began within half of the failure timeout");
+            progress(load, GATEWAYS[0]).await?;
+            world.sleep_between(POLL_PAUSE, A_WHILE).await;
+            let repairs = cluster.control().repairs().clone();
+            require!("repaired", repairs.completed > control.repairs().completed, "{repairs:?}");
+            Ok(())
+        };
+        fault.during(cluster, repairing).await?;
+    }
+    Ok(())
 }
 
 /// The workers of a machine die one by one, each soon after the repair for the one before has been logged.
@@ -239,7 +236,7 @@ pub(crate) async fn checked_repair(load: &Load) -> Verdict {
 }
 
 /// Plays a scene under load, once every worker is protected. Every read must be answered, and the epoch must go on.
-async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verdict {
+pub(super) async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verdict {
     load.asks_for_full_runs.store(false, Ordering::Relaxed);
     warm_up(load).await?;
     let epoch = protected(&load.cluster).await?.number;

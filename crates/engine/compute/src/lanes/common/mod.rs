@@ -150,8 +150,8 @@ impl CommonNeighbours {
         let (store, changes) = shard.parts_mut();
         let touched = |own: usize| refilled.map_or(&changes[own].touched, |refilled| &refilled[own]);
         let runner = runner(&self.lanes, (0..changes.len()).map(|own| touched(own).len()).sum());
-        let crossed =
-            runner.map(store.lanes_mut(), |own, lane| eligibility::classify(self.limit, touched(own), lane, is_full_run));
+        let crossed = runner
+            .map(store.lanes_mut(), |own, lane| eligibility::classify(self.limit, touched(own), lane, is_full_run));
 
         let view = View { store, is_full_run, is_refill };
         let outputs = runner.map(izip!(store.lanes(), changes, crossed), |own, (lane, changes, crossed)| {

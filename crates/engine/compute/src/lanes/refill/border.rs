@@ -100,7 +100,10 @@ impl<'a> Refilled<'a> {
     /// Takes the flags away.
     pub(super) fn unmark(self, shard: &mut Shard) {
         shard.lanes.clone().each(shard.store_mut().lanes_mut(), |number, lane| {
-            self.vertices[number].iter().chain(&self.mirrors[number]).for_each(|&slot| lane.set_flags(slot, REFILLED, 0));
+            self.vertices[number]
+                .iter()
+                .chain(&self.mirrors[number])
+                .for_each(|&slot| lane.set_flags(slot, REFILLED, 0));
         });
     }
 }

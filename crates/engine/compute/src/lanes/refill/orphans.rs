@@ -119,7 +119,8 @@ fn pack(store: &Store, slots: &[Slot]) -> SendBuffers {
         lane.check(slot);
         let neighbour = |tie: Tie| (store.head(tie.other).check().vertex_ref(), lane.edge_pair(slot, tie));
         let (neighbours, activity) = (lane.ties(slot).iter().map(neighbour).collect(), lane.stored(slot).to_vec());
-        let vertex = MigratedVertex { vertex: head.vertex_ref(), mark: head.mark(), neighbours, common: Vec::new(), activity };
+        let vertex =
+            MigratedVertex { vertex: head.vertex_ref(), mark: head.mark(), neighbours, common: Vec::new(), activity };
         buffers.write(head.place().owner(), &vertex);
     }
     buffers

@@ -71,7 +71,8 @@ impl Programs {
             self.run_changes(peers, shard).await?;
         }
         // No fixed round is left, so the other programs do nothing in these exchanges.
-        let beyond = Step { round: self.last_round() + 1, slice: Some(0..vertices / peers.lanes().count()), is_refill: false };
+        let beyond =
+            Step { round: self.last_round() + 1, slice: Some(0..vertices / peers.lanes().count()), is_refill: false };
         for exchanges in 0.. {
             Allowance::ensure_histories_fit(self.efforts(), peers.memory())?;
             self.allowance.ensure_scores_go_on(self.efforts(), exchanges)?;
@@ -230,7 +231,8 @@ impl Programs {
         let length = slice_vertices(slots * lanes.count(), peers).div_ceil(lanes.count());
         for round in 0..=self.last_round() {
             for start in (0..).step_by(length) {
-                let (step, mut outbox) = (Step { round, slice: Some(start..start + length), is_refill }, Outbox::default());
+                let (step, mut outbox) =
+                    (Step { round, slice: Some(start..start + length), is_refill }, Outbox::default());
                 outbox.add(Waiting(slots.saturating_sub(start + length) as u64));
                 if self.step(&step, outbox, None, peers, shard).await? == 0 {
                     break;

@@ -328,7 +328,8 @@ impl<P: Program> Computation for Fixed<P> {
         };
         *is_dense = outputs.iter().any(|output| output.0);
         for (_, sent) in outputs {
-            Sent { totals: if step.is_refill { Totals::default() } else { sent.totals }, ..sent }.post(rules.number, outbox);
+            Sent { totals: if step.is_refill { Totals::default() } else { sent.totals }, ..sent }
+                .post(rules.number, outbox);
         }
     }
 

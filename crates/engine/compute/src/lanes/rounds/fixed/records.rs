@@ -4,7 +4,9 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
-use tidewater_lanes::{CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, crc, ensure_parity, fetch, fetch_bytes, prefetch};
+use tidewater_lanes::{
+    CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, crc, ensure_parity, fetch, fetch_bytes, prefetch,
+};
 use tidewater_programs::{ActivityDigest, Margin, Program};
 
 /// A record for each slot of one lane. Its length depends on the number of rounds, and it is 32 bytes for both scores.

@@ -2,7 +2,9 @@
 
 use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut};
 use tidewater_graph::SlotSet;
-use tidewater_lanes::{CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, check, ensure_parity, fetch, fetch_bytes, prefetch};
+use tidewater_lanes::{
+    CannotUndo, Checked, Layout, Slot, Table, UndoLog, UndoStep, check, ensure_parity, fetch, fetch_bytes, prefetch,
+};
 use tidewater_programs::{Program, is_same};
 
 type Cell<Value> = Checked<Value, u32>;

@@ -142,7 +142,12 @@ fn held(shard: &Shard) -> Held {
 }
 
 /// Workers are lost only if there is somewhere to keep what they have `saved`.
-async fn run(mut peers: Peers, catalog: &Catalog, mut history: History, saved: Option<&losses::Saved>) -> Result<Vec<Held>, EpochError> {
+async fn run(
+    mut peers: Peers,
+    catalog: &Catalog,
+    mut history: History,
+    saved: Option<&losses::Saved>,
+) -> Result<Vec<Held>, EpochError> {
     let mut fate = Dice(mix(history.dice.0));
     let specs = peers.epoch().settings.programs.clone();
     let (mut shard, mut programs) = (Shard::empty(&peers), Programs::new(catalog, &specs, &peers)?);
@@ -264,7 +269,9 @@ fn small_graphs_agree_with_plain_runs_through_undoing_and_refills() {
 
 #[test]
 fn graphs_with_hubs_agree_with_plain_runs_through_undoing_and_refills() {
-    assert!(seeds(14).map(|seed| agrees_with_or_without_losses(seed, 1_400, true).1).sum::<usize>() > seeds(14).count());
+    assert!(
+        seeds(14).map(|seed| agrees_with_or_without_losses(seed, 1_400, true).1).sum::<usize>() > seeds(14).count()
+    );
 }
 
 /// Random moves leave a mirror of every large vertex on every worker, so these histories keep its neighbours together.
