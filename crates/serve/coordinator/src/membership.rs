@@ -215,7 +215,7 @@ impl Membership {
         let is_needed = fault.is_some() || replica.epoch.is_none();
         let mut members = roster.choose(is_needed, &[]);
         let is_any_lost = replica.members().iter().any(|member| pool.detector().has_restarted(member));
-        if replica.dismissal == Some(Dismissal::ProgramsChanged) && !is_any_lost {
+        if matches!(replica.dismissal, Some(Dismissal::ProgramsChanged | Dismissal::SwitchedOff)) && !is_any_lost {
             members = roster.present_instead_of(&members).unwrap_or(members);
         }
         if pool.is_at_work(replica, now) {

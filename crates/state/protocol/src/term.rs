@@ -101,10 +101,21 @@ impl Amendment {
         let mut repair = Self { vacated: lost, joining: stand_ins, resizing, is_repair: true, ..Self::after(epoch) };
         let repaired = repair.apply_unchecked(epoch)?;
         let backups = BTreeMap::from_iter(repaired.ranks().map(|home| (home, repaired.backup(home))));
+        let distance = |home: Rank, backup: Option<Rank>| {
+            let pair = backup.map(|backup| (repaired.member(home), repaired.member(backup)));
+            pair.map(|(home, backup)| (home.zone != backup.zone, home.machine != backup.machine))
+        };
         for BucketRun { buckets, holders } in epoch.buckets().runs() {
             let home = holders.ranks().find(|rank| !repair.vacated.contains(rank))?;
             if !holders.ranks().all(|rank| repaired.has_rank(rank)) {
                 repair.moves.push(BucketRun { buckets, holders: Holders { home, backup: backups[&home] } });
+            } else if holders.ranks().any(|rank| repair.vacated.contains(&rank))
+                && distance(holders.home, holders.backup) < distance(holders.home, backups[&holders.home])
+            {
+                // A stand-in may be on the machine, or in the zone, of the other holder.
+                repair
+                    .moves
+                    .push(BucketRun { buckets, holders: Holders { backup: backups[&holders.home], ..holders } });
             }
         }
         repair.apply_to(epoch).map(|_| repair)
@@ -234,6 +245,18 @@ mod tests {
         assert_eq!(repair(&first, &[1], "ST"), None);
         assert_eq!(repair(&first, &[1, 2], "ST"), None, "no survivor has the results of rank 1");
         assert_eq!(repair(&Epoch::on_machines("ab".chars()), &[0], "S").as_ref().map(machines).unwrap(), "Sb");
+    }
+
+    #[test]
+    fn a_stand_in_never_leaves_both_copies_of_a_bucket_on_its_machine() {
+        let first = Epoch::on_machines("abc".chars());
+        for machine in ["a", "c"] {
+            let stand_in = Member { name: "spare".into(), machine: machine.into(), ..first.members[1].clone() };
+            let next = Amendment::repair(&first, vec![1], vec![stand_in], "").unwrap().apply_to(&first).unwrap();
+            for BucketRun { holders: Holders { home, backup }, .. } in next.buckets().runs() {
+                assert_ne!(next.member(home).machine, next.member(backup.unwrap()).machine);
+            }
+        }
     }
 
     #[test]

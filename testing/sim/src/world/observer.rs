@@ -44,7 +44,18 @@ pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
 pub type Coverage = BTreeMap<&'static str, u64>;
 
 /// The names of the events in nodes' logs that tell of something which nothing else shows.
-const COUNTED_EVENTS: [&str; 5] = ["graphs kept", "imports placed", "plans made", "leaps", "overlapped supersteps"];
+const COUNTED_EVENTS: [&str; 10] = [
+    "repairs awaited",
+    "shares that stand-ins loaded",
+    "shares that were shared out",
+    "refills that were full runs",
+    "refills of the lost vertices alone",
+    "graphs kept",
+    "imports placed",
+    "plans made",
+    "leaps",
+    "overlapped supersteps",
+];
 
 pub(crate) struct Observer {
     scheduler: Scheduler,

@@ -66,9 +66,10 @@ pub(crate) async fn losses_in_an_outage(load: &Load) -> Verdict {
             until(cluster, "repaired", "the loss was repaired", |it| it.repairs().completed >= completed).await?;
             progress(load, GATEWAYS[0]).await?;
         }
-        stays_in_epoch(load, number).await
+        Ok(())
     };
     Fault::DeadStore.during(cluster, load.during(Box::pin(losing))).await?;
+    stays_in_epoch(load, number).await?;
     lost.into_iter().for_each(|node| cluster.boot(node));
     recovery(load).await?;
     Fault::Crash(cluster.workers(), Disk::Lost).during(cluster, async {}).await;
