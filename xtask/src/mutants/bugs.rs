@@ -907,8 +907,8 @@ pub const BUGS: &[Bug] = &[
         name: "A repair goes back to what any survivor has staged",
         caught_in: "repaired-losses",
         file: "crates/engine/worker/src/superstep/repair.rs",
-        find: "newest.into_iter().min()",
-        replace: "newest.into_iter().max()",
+        find: "staged.or(*settled)).min()",
+        replace: "staged.or(*settled)).max()",
     },
     Bug {
         name: "Homes are not told who has adopted a vertex",
@@ -921,7 +921,7 @@ pub const BUGS: &[Bug] = &[
         name: "An undone superstep's results stay in the table",
         caught_in: "undone-results",
         file: "crates/engine/worker/src/superstep/repair.rs",
-        find: "self.publisher.go_back_to(&stable);",
+        find: "self.settled.iter().for_each(|settled| self.publisher.go_back_to(&settled.results));",
         replace: "",
     },
 ];
