@@ -51,4 +51,9 @@ A check under 80 ms passed, and a worker with a quarter of a processor waits 60 
 | It leaves | If the others have room | Only if a well worker takes its place |
 | Probation, which doubles up to an hour | 10 s | 10 min |
 
+Then 100 real one-core machines showed the opposite fault. An eighth of them lost 15 to 45% of their time to their hosts. Three were left out as slow, which stalled results for 42 s and gained nothing, since every exchange waits for the slowest that is left. So a slow worker now leaves only if both of these hold:
+
+- Its mean wait for the processor is four times that of every worker that would stay.
+- It has been slow for twice as long as the change would stall results, or for five minutes. The stall is *estimated* at 300 µs for each vertex of a share in a recovery, which is what that run showed, at 15 µs in a repair, and at nothing while another replica hides the repair.
+
 In scenes on a made-up clock, a worker that was kept waiting in two seconds of three was never replaced in three hours. A lag that followed the rank, as a hub's would, changed hands at most ten times in the first hour and twice in the fourth.

@@ -55,6 +55,10 @@ struct Diagnosis {
     /// What it was last given. Zero if it has never been found sick at work, or not for a long time.
     probation: Duration,
     sick_at: Duration,
+    /// When it was last found sick.
+    sick_since: Duration,
+    /// A mean of its waits for the processor, over about [`PATIENCE`].
+    usual_wait: Duration,
 }
 
 impl Diagnoses {
@@ -80,6 +84,8 @@ impl Diagnoses {
                 // To keep a newcomer out costs nothing, so one bad result is enough.
                 (diagnosis.sickness, diagnosis.evidence) = (grave.filter(|_| !report.is_member), Duration::ZERO);
             }
+            let (wait, share) = (checks.processor.unwrap_or_default(), elapsed.div_duration_f64(PATIENCE).min(1.0));
+            diagnosis.usual_wait = diagnosis.usual_wait.mul_f64(1.0 - share) + wait.min(PATIENCE).mul_f64(share);
             if !(report.is_member && excuses.is_recovering && symptom.is_some_and(Sickness::is_slowness)) {
                 let is_doubtful = excuses.is_store_suspect && symptom == Some(Sickness::NoStore);
                 let patience = match symptom {
@@ -119,6 +125,17 @@ impl Diagnoses {
         self.0.get(name).is_some_and(|diagnosis| diagnosis.incarnation == Some(incarnation))
     }
 
+    pub(crate) fn sick_for(&self, name: &str, now: Duration) -> Duration {
+        self.0.get(name).map_or(Duration::ZERO, |diagnosis| now - diagnosis.sick_since)
+    }
+
+    /// Whether a worker usually waits for its processor much longer than each of the `others`. Every exchange waits for the
+    /// slowest, so to leave out one of many such gains nothing.
+    pub(crate) fn waits_longer_than<'a>(&self, name: &str, mut others: impl Iterator<Item = &'a str>) -> bool {
+        let wait = |name: &str| self.0.get(name).map_or(Duration::ZERO, |diagnosis| diagnosis.usual_wait);
+        others.all(|other| wait(other) * TIMES_SLOWER < wait(name))
+    }
+
     pub(crate) fn is_only_lagging(&self, name: &str) -> bool {
         self.0.get(name).is_some_and(|diagnosis| diagnosis.is_only_lagging)
     }
@@ -156,6 +173,7 @@ impl Diagnosis {
             self.probation = (self.probation * 2).clamp(least, PROBATION_MAX);
         }
         (self.sickness, self.evidence, self.sick_at) = (Some(sickness), self.probation.max(PATIENCE), now);
+        self.sick_since = now;
     }
 }
 

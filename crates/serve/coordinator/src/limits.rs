@@ -115,6 +115,9 @@ pub(crate) mod membership {
     pub(crate) const RECOVERY_MAX: Duration = Duration::from_secs(3600);
     /// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
     pub(crate) const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
+    /// About how long results stall for each vertex of one worker's share, in a recovery and in a repair.
+    pub(crate) const RECOVERY_PER_VERTEX: Duration = Duration::from_micros(300);
+    pub(crate) const REPAIR_PER_VERTEX: Duration = Duration::from_micros(15);
     /// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
     pub(crate) const CATCHING_UP: Duration = Duration::from_secs(2);
 }
@@ -276,4 +279,6 @@ pub(crate) mod worker_pool {
 
     /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
     pub(crate) const GATHERING: Duration = Duration::from_secs(1);
+    /// However long it would take to be rid of a slow worker, that is put off for no longer than this.
+    pub(crate) const SLOWNESS_BORNE_MAX: Duration = Duration::from_secs(300);
 }

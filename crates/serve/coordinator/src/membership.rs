@@ -7,7 +7,8 @@
 //! `repairing.rs` is asked whether it can go on without them.
 
 use crate::limits::membership::{
-    CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
+    CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, RECOVERY_PER_VERTEX, REPAIR_PER_VERTEX,
+    REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
 };
 #[cfg(test)]
 mod tests;
@@ -327,15 +328,23 @@ impl Membership {
         }
         let is_safe = self.can_load(pool, replica, chosen) && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
-        let is_worth_leaving_out = |sickness: Sickness| match sickness {
-            Sickness::NoStore if replica.has_recovered() && pool.does_another_save(state) => {
-                is_safe && matches!(self.repair_of_sickness(pool, state, chosen, now), Plan::Repair(_))
+        let can_repair = || matches!(self.repair_of_sickness(pool, state, chosen, now), Plan::Repair(_));
+        let is_worth_leaving_out = |member: &Member, sickness: Sickness| match sickness {
+            Sickness::NoStore if replica.has_recovered() && pool.does_another_save(state) => is_safe && can_repair(),
+            Sickness::NoStore => is_worth_ending,
+            Sickness::SlowProcessor | Sickness::SlowNetwork => {
+                let stall = match can_repair() {
+                    true if roster.is_covered() => Duration::ZERO,
+                    true => REPAIR_PER_VERTEX,
+                    false => RECOVERY_PER_VERTEX,
+                };
+                is_worth_ending && pool.is_worth_replacing(member, chosen, stall, now)
             }
-            _ => sickness.stops_supersteps() || is_worth_ending,
+            Sickness::Unreachable | Sickness::NoLogs => true,
         };
         let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
         if let Some((member, sickness)) =
-            sick.find(|(member, sickness)| !chosen.contains(member) && is_worth_leaving_out(*sickness))
+            sick.find(|&(member, sickness)| !chosen.contains(member) && is_worth_leaving_out(member, sickness))
         {
             return Some(format!("{} is sick ({})", member.name, sickness.name()));
         }

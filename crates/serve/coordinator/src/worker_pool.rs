@@ -16,6 +16,7 @@ use tidewater_protocol::sickness::{FAILED, Sickness, THROUGH_PEER};
 use crate::diagnosis::{Diagnoses, Excuses, Report};
 use crate::failure_detector::{FailureDetector, Verdict};
 pub(crate) use crate::limits::worker_pool::GATHERING;
+use crate::limits::worker_pool::SLOWNESS_BORNE_MAX;
 use crate::quarantine::{Failure, Quarantine};
 use crate::roster::names;
 
@@ -153,6 +154,17 @@ impl WorkerPool {
             Some(sickness) if sickness.is_slowness() => Fitness::Slow,
             Some(_) => Fitness::Unfit,
         }
+    }
+
+    /// Whether `chosen` would be quicker than the present workers with this slow member, and it has been slow for so long
+    /// that a stall of so much for each vertex of a share is the lesser cost.
+    pub(crate) fn is_worth_replacing(&self, slow: &Member, chosen: &[Member], stall: Duration, now: Duration) -> bool {
+        let vertices = self.detector.latest(&slow.name).map_or(0, |heartbeat| heartbeat.term.graph_vertices);
+        let stall = stall.mul_f64(vertices as f64 / chosen.len().max(1) as f64);
+        let others = chosen.iter().map(|member| &*member.name);
+        self.diagnoses.sick_for(&slow.name, now) >= SLOWNESS_BORNE_MAX.min(stall * 2)
+            && (self.sickness(slow) != Some(Sickness::SlowProcessor)
+                || self.diagnoses.waits_longer_than(&slow.name, others))
     }
 
     /// Whether it failed its last check of the store, as all workers may have, in which case none is sick.

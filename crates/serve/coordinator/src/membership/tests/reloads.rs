@@ -181,6 +181,27 @@ fn a_worker_that_is_only_somewhat_slow_stays_for_a_minute_and_until_another_can_
 }
 
 #[test]
+fn the_slowest_of_many_workers_that_lose_time_to_their_hosts_stays_unless_it_is_far_slower() {
+    let mut scene = Scene::running(8, "abcdefgh");
+    for (worst, epochs) in [(130, 0), (1000, 1)] {
+        for (name, wait) in [('f', 40), ('g', 45), ('h', worst)] {
+            scene.worker(name).checks.processor = Some(Duration::from_millis(wait));
+        }
+        assert_eq!(scene.run("abcdefgh", 600).len(), epochs);
+    }
+}
+
+#[test]
+fn a_slow_worker_is_borne_for_twice_as_long_as_a_recovery_without_it_would_take() {
+    for (vertices, seconds) in [(300_000, 70), (300_000_000, 310)] {
+        let mut scene = Scene::running(4, "abcd");
+        (scene.worker('c').checks.processor, scene.worker('c').term.graph_vertices) = (SLOW, vertices);
+        assert!(scene.run("abcd", seconds - 2).is_empty());
+        assert_eq!(scene.run("abcd", 4), ["abd"]);
+    }
+}
+
+#[test]
 fn nobody_is_replaced_on_a_busy_machine_that_keeps_every_worker_waiting_now_and_then() {
     for (seed, busiest_ms) in [(1, 80), (2, 65), (3, 55)] {
         let mut scene = Scene::running(4, "abcdS");
