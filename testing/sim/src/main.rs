@@ -11,9 +11,9 @@ use tidewater_worker::CoreKind;
 #[derive(Parser)]
 struct Arguments {
     scenario: Scenario,
-    /// Run the workers on the core `lanes`
+    /// Run the workers on the core `paged`
     #[arg(long)]
-    lanes: bool,
+    paged: bool,
     /// What the nodes have for their logs
     #[arg(long, value_enum, default_value = "model")]
     log: LogKind,
@@ -29,8 +29,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, lanes, log, seed, count, threads } = Arguments::parse();
-    let core = if lanes { CoreKind::Lanes } else { CoreKind::Paged };
+    let Arguments { scenario, paged, log, seed, count, threads } = Arguments::parse();
+    let core = if paged { CoreKind::Paged } else { CoreKind::Lanes };
     let has_passed = match count {
         Some(count) => {
             let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);

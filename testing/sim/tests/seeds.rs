@@ -8,20 +8,30 @@ use clap::ValueEnum;
 use tidewater_sim::{LogKind, Scenario};
 use tidewater_worker::CoreKind;
 
-/// Every seed must pass, and between them they must reach each of `reached`. A few of them must pass on the core of lanes
-/// too: three in a hundred, or as many as `LANES_PERCENT` says.
+/// Every seed must pass, and between them they must reach each of `reached`. A few of them must pass on the paged core too.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_with(LogKind::Model, scenario, seeds, reached);
-    let percent: u64 = std::env::var("LANES_PERCENT").map_or(3, |text| text.parse().expect("a number"));
-    passes_on_lanes(scenario, (seeds * percent).div_ceil(100), &[]);
+    passes_on_lanes(scenario, seeds, reached);
+    passes_on(CoreKind::Paged, LogKind::Model, scenario, few_of(seeds), &[]);
+}
+
+/// The other way round, for what only the paged core does, or does in its own way.
+fn passes_on_paged(scenario: Scenario, seeds: u64, reached: &[&str]) {
+    passes_on(CoreKind::Paged, LogKind::Model, scenario, seeds, reached);
+    passes_on_lanes(scenario, few_of(seeds), &[]);
+}
+
+/// Three in a hundred, or as many as `OTHER_CORE_PERCENT` says.
+fn few_of(seeds: u64) -> u64 {
+    let percent: u64 = std::env::var("OTHER_CORE_PERCENT").map_or(3, |text| text.parse().expect("a number"));
+    (seeds * percent).div_ceil(100)
 }
 
 fn passes_on_lanes(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_on(CoreKind::Lanes, LogKind::Model, scenario, seeds, reached);
+    passes_with(LogKind::Model, scenario, seeds, reached);
 }
 
 fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_on(CoreKind::Paged, log, scenario, seeds, reached);
+    passes_on(CoreKind::Lanes, log, scenario, seeds, reached);
 }
 
 fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
@@ -32,8 +42,8 @@ fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reach
         scenario.campaign_with(core, log, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
     };
     let flag = if log == LogKind::Model { "" } else { " --log replicated" };
-    let lanes = if core == CoreKind::Paged { "" } else { " --lanes" };
-    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}{lanes}");
+    let paged = if core == CoreKind::Paged { " --paged" } else { "" };
+    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}{paged}");
     assert!(campaign.violations.is_empty(), "{campaign}\n{replay}");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
@@ -42,7 +52,7 @@ fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reach
 
 #[test]
 fn without_faults_every_superstep_equals_the_reference() {
-    passes(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "compactions"]);
+    passes_on_paged(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "compactions"]);
 }
 
 #[test]
@@ -54,27 +64,24 @@ fn on_lanes_every_kind_of_program_equals_the_reference_with_faults_and_without()
     passes_on_lanes(Scenario::Hubs, 20, &["hubs promoted", "hubs demoted"]);
     passes_on_lanes(Scenario::CalmFields, 20, &["activities checked", "moves"]);
     passes_on_lanes(Scenario::CalmScoredFields, 20, &["activities checked", "moves"]);
-    passes_on_lanes(Scenario::StormScoredFields, 15, &["activities checked", "moves"]);
-    passes_on_lanes(Scenario::ResizedScoredFields, 6, &["activities checked", "reads from a later term"]);
-    passes_on_lanes(Scenario::LiveResize, 10, &["reads from a later term"]);
 }
 
 #[test]
 fn the_learned_score_equals_its_reference_with_faults_and_without() {
-    passes(Scenario::CalmSuspicion, 100, &["moves", "hubs promoted", "hubs demoted"]);
+    passes_on_paged(Scenario::CalmSuspicion, 100, &["moves", "hubs promoted", "hubs demoted"]);
     passes(Scenario::StormSuspicion, 40, &["moves"]);
 }
 
 #[test]
 fn programs_that_converge_equal_their_references_with_faults_and_without() {
     let reached = ["moves", "hubs promoted", "hubs demoted", "compactions", "reads that had not converged"];
-    passes(Scenario::CalmConverging, 150, &reached);
+    passes_on_paged(Scenario::CalmConverging, 150, &reached);
     passes(Scenario::StormConverging, 60, &["moves", "reads from a further replica", "reads that had not converged"]);
 }
 
 #[test]
 fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
-    passes(Scenario::CalmFields, 80, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    passes_on_paged(Scenario::CalmFields, 80, &["activities checked", "moves", "hubs promoted", "compactions"]);
     let reached = ["activities checked", "moves", "records trimmed", "reads from a further replica"];
     passes(Scenario::StormFields, 80, &reached);
     passes(Scenario::WaitingFields, 15, &["activities checked", "supersteps with waiting calls"]);
@@ -82,14 +89,14 @@ fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
 
 #[test]
 fn a_score_that_reads_fields_and_shared_handsets_equals_the_reference_with_faults_and_without() {
-    passes(Scenario::CalmScoredFields, 40, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    passes_on_paged(Scenario::CalmScoredFields, 40, &["activities checked", "moves", "hubs promoted", "compactions"]);
     passes(Scenario::StormScoredFields, 30, &["activities checked", "moves", "reads from a further replica"]);
     passes(Scenario::ResizedScoredFields, 10, &["activities checked", "moves", "reads from a later term"]);
 }
 
 #[test]
 fn margins_hold_while_hubs_come_and_go() {
-    passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
+    passes_on_paged(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }
 
 #[test]
@@ -813,9 +820,9 @@ fn a_feed_has_no_gap_for_a_worker_that_was_drained() {
 #[test]
 fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
     let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked", "compactions"];
-    passes(Scenario::RepairedLosses, 120, &reached);
-    passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
-    passes(Scenario::NeedlessRepairs, 120, &["repairs", "partitions rebuilt from pieces"]);
+    passes_on_paged(Scenario::RepairedLosses, 120, &reached);
+    passes_on_paged(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
+    passes_on_paged(Scenario::NeedlessRepairs, 120, &["repairs", "partitions rebuilt from pieces"]);
 }
 
 #[test]
@@ -867,8 +874,13 @@ fn other_programs_cost_no_reload() {
 
 #[test]
 fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
-    passes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
-    passes(Scenario::StormRepairs, 200, &["repairs", "repairs that fell back", "pieces that were being copied"]);
+    passes_on_paged(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
+    passes_on_paged(
+        Scenario::StormRepairs,
+        200,
+        &["repairs", "repairs that fell back", "pieces that were being copied"],
+    );
+    passes_on_lanes(Scenario::StormRepairs, 100, &["repairs", "repairs that fell back"]);
 }
 
 #[test]
@@ -899,7 +911,7 @@ fn storms_that_harm_the_replicated_log_too_break_no_promise_and_replay_exactly()
         "fault: a voter's disk damaged",
     ];
     passes_with(LogKind::Replicated, Scenario::Storm, 60, &reached);
-    let run = || Scenario::Storm.run_with(CoreKind::Paged, LogKind::Replicated, 0, false);
+    let run = || Scenario::Storm.run_with(CoreKind::Lanes, LogKind::Replicated, 0, false);
     assert_eq!(run(), run());
 }
 
@@ -909,6 +921,6 @@ fn a_seed_replays_exactly_in_another_process() {
     let output = simulator.args(["storm", "--count", "20", "--threads", "2"]).output().unwrap();
     assert_eq!(
         String::from_utf8_lossy(&output.stdout).trim_end(),
-        Scenario::Storm.campaign(CoreKind::Paged, 0..20, 1).to_string()
+        Scenario::Storm.campaign(CoreKind::Lanes, 0..20, 1).to_string()
     );
 }

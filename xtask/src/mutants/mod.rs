@@ -32,8 +32,8 @@ const COPY: &str = "target/mutants/source";
 const SEEDS: &str = "testing/sim/tests/seeds.rs";
 /// `crates/scoring/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
-/// Follows the name of a scenario that is run on the core of lanes.
-const ON_LANES: &str = " on lanes";
+/// Follows the name of a scenario that is run on the paged core.
+const ON_PAGED: &str = " on paged";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
 /// Those of `quorum` and `compute` are simulations of their own.
 const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "graph", "protocol", "worker", "coordinator"];
@@ -110,12 +110,19 @@ impl Trial {
         let tests = String::from_iter(shell.read_file(SEEDS)?.split_whitespace());
         let mut trials = BTreeSet::from([Self::RepairTests]);
         trials.extend(UNIT_TESTED.map(Self::UnitTests));
-        for (function, suffix) in [("passes(Scenario::", ""), ("passes_on_lanes(Scenario::", ON_LANES)] {
-            for call in tests.split(function).skip(1) {
+        let runs = [
+            ("passes", "", 100),
+            ("passes", ON_PAGED, 3),
+            ("passes_on_lanes", "", 100),
+            ("passes_on_paged", ON_PAGED, 100),
+            ("passes_on_paged", "", 3),
+        ];
+        for (function, suffix, percent) in runs {
+            for call in tests.split(&format!("{function}(Scenario::")).skip(1) {
                 let mut arguments = call.split(',');
                 let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
                 let seed = |seed| Self::Seed { seed, scenario: variant.to_kebab_case() + suffix };
-                trials.extend((0..seeds.parse().context(SEEDS)?).map(seed));
+                trials.extend((0..(seeds.parse::<u64>().context(SEEDS)? * percent).div_ceil(100)).map(seed));
             }
         }
         Ok(trials)
@@ -178,7 +185,7 @@ impl Build {
     fn failure(&self, trial: &Trial, bug: Option<&Bug>) -> Result<Option<String>> {
         let (target, arguments) = match trial {
             Trial::Seed { seed, scenario } => {
-                ("tidewater-sim".into(), format!("{} --seed={seed} --count=1", scenario.replace(ON_LANES, " --lanes")))
+                ("tidewater-sim".into(), format!("{} --seed={seed} --count=1", scenario.replace(ON_PAGED, " --paged")))
             }
             Trial::UnitTests(name) => (format!("tidewater_{name}"), "--test-threads=1".into()),
             Trial::RepairTests => ("repairs".into(), "--test-threads=1".into()),

@@ -19,7 +19,7 @@ pub const REFILL_BUGS: &[Bug] = &[
     },
     Bug {
         name: "Undoing lanes leaves stream time",
-        caught_in: "needless-repairs on lanes",
+        caught_in: "needless-repairs",
         file: "crates/engine/compute/src/lanes/apply/undo.rs",
         find: "self.store.set_now(settled.now);",
         replace: "self.store.set_now(settled.now + 100_000);",
@@ -89,21 +89,21 @@ pub const REFILL_BUGS: &[Bug] = &[
     },
     Bug {
         name: "Homes are not told who has adopted the vertices of an orphan",
-        caught_in: "repaired-losses on lanes",
+        caught_in: "repaired-losses",
         file: "crates/engine/compute/src/lanes/mod.rs",
         find: "arrived: refill.adopted.clone()",
         replace: "arrived: Vec::new()",
     },
     Bug {
         name: "A tail leaves out the entries straight after a barrier",
-        caught_in: "repaired-losses on lanes",
+        caught_in: "repaired-losses",
         file: "crates/engine/worker/src/checkpoint/tail.rs",
         find: "*after >= chain.head()",
         replace: "*after > chain.head()",
     },
     Bug {
         name: "A tail has the entries from before a refill twice",
-        caught_in: "losses-in-an-outage on lanes",
+        caught_in: "losses-in-an-outage",
         file: "crates/engine/worker/src/checkpoint/tails.rs",
         find: "self.cut_bytes = graph.journal().length().unwrap_or(0);",
         replace: "self.cut_bytes = 0;",

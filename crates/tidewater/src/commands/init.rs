@@ -43,7 +43,7 @@ pub struct Arguments {
     /// Forget calls older than this, as in 7d. It is fixed for the life of a cluster
     #[arg(long, value_name = "DURATION")]
     window: Option<Written<Window>>,
-    /// How many workers each machine runs. Give one for each core that they may have
+    /// How many workers each machine runs. They share its cores
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=90))]
     workers_per_host: u16,
     /// Further names by which clients know the gateways, such as a load balancer's

@@ -157,7 +157,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
 
 /// A lane for each thread. Unless it is told, a worker shares the cores with the other `processes` of its machine.
 fn lanes(own: &settings::Worker) -> Result<Lanes> {
-    if own.core != Some(CoreKind::Lanes) {
+    if own.core.unwrap_or_default() == CoreKind::Paged {
         return Ok(Lanes::in_turn(1));
     }
     let threads = match own.threads {

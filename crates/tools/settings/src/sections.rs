@@ -233,18 +233,18 @@ pub struct Worker {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
-    /// What it computes with: paged, or lanes, which uses several threads but makes no repairs. Give all of a replica's
-    /// workers the same [default: paged]
+    /// What it computes with: lanes, or paged, which has one thread. Give all of a replica's workers the same
+    /// [default: lanes]
     #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
     pub core: Option<CoreKind>,
-    /// How many threads it computes on with the core `lanes`, up to 32 [default: its share of the machine's cores]
+    /// How many threads it computes on, up to 32 [default: its share of the machine's cores]
     #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
     pub threads: Option<Threads>,
     /// Take messages from this machine's workers through shared memory. Turn it off to shape or capture them on
     /// loopback [default: true]
     #[arg(long, env = "TIDEWATER_SHARED_MEMORY", value_name = "BOOL")]
     pub shared_memory: Option<bool>,
-    /// Run this many workers, one for each core, and restart any that dies.
+    /// Run this many workers, which share the cores, and restart any that dies.
     /// Each takes the next port, for metrics too, and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
     pub processes: Option<NonZero<u16>>,
@@ -253,8 +253,8 @@ pub struct Worker {
 impl Worker {
     /// Warns of `threads` that stand idle. They are no error, since one file may serve workers with either core.
     pub fn warn_of_idle_threads(&self) {
-        if self.core != Some(CoreKind::Lanes) && self.threads.is_some_and(|threads| threads.get() > 1) {
-            tracing::warn!("--threads has no effect without --core lanes: the core `paged` computes on one thread");
+        if self.core == Some(CoreKind::Paged) && self.threads.is_some_and(|threads| threads.get() > 1) {
+            tracing::warn!("--threads has no effect with --core paged, which computes on one thread");
         }
     }
 }

@@ -51,6 +51,7 @@ spec:
             - { name: TIDEWATER_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: TIDEWATER_ADVERTISE, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: TIDEWATER_MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            - { name: TIDEWATER_THREADS, valueFrom: { resourceFieldRef: { resource: requests.cpu } } }
           readinessProbe:
             httpGet: { port: 7510, path: /readyz }
           # No CPU limit: every superstep would wait for whichever worker is being throttled.

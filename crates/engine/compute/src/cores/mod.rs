@@ -32,12 +32,11 @@ use crate::shard::Shard;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CoreKind {
-    /// One thread, on pages that are copied on write. It can repair the loss of a worker in place.
-    #[default]
+    /// One thread, on pages that are copied on write, as in earlier releases. It takes more CPU and memory, and repairs only a
+    /// lone replica. Choose it to rule out a fault of the other. `journal/lanes-threads.md` has the figures.
     Paged,
-    /// Several threads, on [lanes](crate::lanes) that are edited in place. It takes less CPU and memory. It is not the
-    /// default, since a lost worker ends its epoch. Choose it for a few large
-    /// workers in two replicas. `journal/lanes-threads.md` has the figures.
+    /// Several threads, on [lanes](crate::lanes) that are edited in place.
+    #[default]
     Lanes,
 }
 

@@ -84,10 +84,10 @@ pub struct Arguments {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Written<ByteSize>>,
-    /// What workers compute with: paged, or lanes, which uses several threads but makes no repairs [default: paged]
+    /// What workers compute with: lanes, or paged, which has one thread [default: lanes]
     #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
     core: Option<CoreKind>,
-    /// How many threads each worker computes on with --core lanes, up to 32 [default: an equal share of the cores]
+    /// How many threads each worker computes on, up to 32 [default: an equal share of the cores]
     #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
     threads: Option<Threads>,
     /// The country whose national numbers the console shows and finds, such as GB, or `none` if ids are no phone numbers
@@ -265,7 +265,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     coordinator
         .failure_timeout
         .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
-    if worker.core == Some(CoreKind::Lanes) {
+    if worker.core.unwrap_or_default() == CoreKind::Lanes {
         worker.threads.get_or_insert(Threads::share_of_cores(workers as usize)?);
     }
     (worker.processes, worker.spare, worker.replica, worker.listen) = (None, None, None, None);
