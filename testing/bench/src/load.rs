@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{OptionFuture, try_join_all};
 use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Importer};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Import, Inserts, Position, Source};
 use tidewater_workload::{Share, World};
@@ -15,8 +16,14 @@ use crate::{Error, joined};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3_600);
 /// The ids depend on it, so it does not depend on the machine.
 const PARTS: u32 = 8;
-/// A gateway checks no more at once, and sixteen loaders then stay within a token's budget of unlogged chunks.
-const CHUNKS_IN_FLIGHT: usize = 4;
+/// All loaders together stay within a token's budget of unlogged chunks.
+const CHUNKS_IN_FLIGHT: usize = 64;
+
+/// What a generator hands to its sender, so that it can make the next while this one is on its way.
+enum Block {
+    Chunk((BulkChunk, Bytes)),
+    Batch(Batch),
+}
 
 /// Returns the position by which all of the slice is durable.
 pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: bool) -> Result<Position, Error> {
@@ -25,7 +32,7 @@ pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: boo
         slice.split(PARTS).flat_map(|part| ["edges", "flags"].map(|kind| source(world, part, kind))).collect();
     let rows = world.edges_estimate() / u64::from(slice.count());
     let importer = Importer::new(&client, Import { sources, rows, latest: None }).taking_old_calls();
-    let chunk_turns = bulk.then(|| Semaphore::new(CHUNKS_IN_FLIGHT));
+    let chunk_turns = bulk.then(|| Semaphore::new((CHUNKS_IN_FLIGHT / slice.count() as usize).max(1)));
     let parts = slice.split(PARTS).map(|part| load_part(&client, &importer, world, part, chunk_turns.as_ref()));
     let loaded = try_join_all(parts).await?;
     importer.end().await?;
@@ -46,33 +53,36 @@ async fn load_part(
     chunk_turns: Option<&Semaphore>,
 ) -> Result<Position, Error> {
     let source = |kind| source(world, part, kind);
-    let (sender, mut blocks) = tokio::sync::mpsc::channel::<Inserts>(1);
+    let (sender, mut blocks) = tokio::sync::mpsc::channel(1);
     let chunk_rows = if world.model().fields.is_some() { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
-    let rows = if chunk_turns.is_some() { chunk_rows } else { BATCH_UPDATES_MAX };
-    let world = world.clone();
+    let (is_bulk, edges, own_world) = (chunk_turns.is_some(), source("edges"), world.clone());
+    let rows = if is_bulk { chunk_rows } else { BATCH_UPDATES_MAX };
     let generator = spawn_blocking(move || {
-        let mut inserts = world.base_inserts(part);
-        loop {
-            let block: Inserts = inserts.by_ref().take(rows).collect();
-            if block.edges.is_empty() || sender.blocking_send(block).is_err() {
-                return world.flags(part);
+        let mut inserts = own_world.base_inserts(part);
+        for first_row in (0..).step_by(rows) {
+            let calls: Inserts = inserts.by_ref().take(rows).collect();
+            let block = match is_bulk {
+                _ if calls.edges.is_empty() => break,
+                true => Block::Chunk(BulkChunk::pack_with_fields(edges.clone(), first_row, &calls.edges, &calls.fields)),
+                false => Block::Batch(Batch::of_calls(edges.clone(), first_row, calls.iter())),
+            };
+            if sender.blocking_send(block).is_err() {
+                break;
             }
         }
+        own_world.flags(part)
     });
 
-    let (mut position, mut first_row) = (0, 0);
+    let mut position = 0;
     while let Some(block) = blocks.recv().await {
-        position = if let Some(turns) = chunk_turns {
-            let source = source("edges");
-            let pack = move || BulkChunk::pack_with_fields(source, first_row, &block.edges, &block.fields);
-            let (chunk, object) = joined(spawn_blocking(pack)).await;
-            let _turn = turns.acquire().await;
-            client.store_chunk(&chunk, object.clone()).await?;
-            importer.log_or_store_again(&chunk, object).await?
-        } else {
-            importer.write(&Batch::of_calls(source("edges"), first_row, block.iter())).await?
+        position = match block {
+            Block::Chunk((chunk, object)) => {
+                let _turn = OptionFuture::from(chunk_turns.map(Semaphore::acquire)).await;
+                client.store_chunk(&chunk, object.clone()).await?;
+                importer.log_or_store_again(&chunk, object).await?
+            }
+            Block::Batch(batch) => importer.write(&batch).await?,
         };
-        first_row += rows as u64;
     }
     for (flags, first) in joined(generator).await.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX)) {
         position =

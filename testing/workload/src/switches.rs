@@ -78,6 +78,8 @@ const FIRST_MEMBER: u64 = 1;
 pub(crate) struct Scratch {
     contacts: [Vec<Contact>; 2],
     contents: Contents,
+    /// The cell that they are of.
+    filled: Option<(Person, Moment)>,
 }
 
 impl Switches {
@@ -124,7 +126,8 @@ impl Switches {
         let sessions = self.market.sessions(person.into(), day, 0);
         let sessions: [u32; SESSIONS] = std::array::from_fn(|session| (sessions[session] + midnight) % DAY_HOURS);
         if sessions.iter().any(|hour| hours.contains(hour)) {
-            world.fill(person, today, false, &mut scratch.contacts, &mut scratch.contents);
+            let follows = scratch.filled.replace((person, today)) == Some((person, Moment { day: day - 1, ..today }));
+            world.fill(person, today, follows, &mut scratch.contacts, &mut scratch.contents);
             self.market.add_relatives(self.contacts.people.number(person, day), &mut scratch.contents.edges);
             for &edge in &scratch.contents.edges {
                 for nth in 0..self.timetable.calls(edge, day) {

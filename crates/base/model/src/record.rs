@@ -318,6 +318,12 @@ impl BulkChunk {
         if is_sound { Ok(Some(Inserts { edges, fields })) } else { Err(malformed()) }
     }
 
+    /// Checks `object`, and reads its rows without their fields.
+    pub fn unpack_edges(&self, object: &[u8]) -> Result<Vec<Edge>, FormatError> {
+        self.check(object)?;
+        take(&mut &*decompress(object)?).map_err(|_| FormatError::Malformed(CHUNK.name))
+    }
+
     /// Whether an object claims that its rows have fields.
     pub fn has_fields(object: &[u8]) -> bool {
         CHUNK_WITH_FIELDS.labels(object)

@@ -22,6 +22,8 @@ pub(crate) mod exchange {
     pub(crate) const RESENDS_MAX: usize = 3;
     /// Passing on an outbox of this size takes the leader about as long as a frame or two.
     pub(crate) const SHORTCUT_BYTES_MAX: usize = 64 << 10;
+    /// An exchange in bulk has instalments so many times as large, since only its first can travel beside other work.
+    pub(crate) const BULK_INSTALMENTS: usize = 8;
 }
 
 pub(crate) mod migrate_rebuild {
@@ -117,6 +119,19 @@ pub(crate) mod shard {
     /// An update takes five times its own size as it passes from lane to lane, so a large wave is applied in slices. The
     /// tests' waves are small, and so are their slices.
     pub(crate) const SLICE_UPDATES_PER_LANE: usize = if cfg!(test) { 32 } else { 1 << 13 };
+}
+
+pub(crate) mod bulk {
+    /// A step then takes about a tenth of a second, beside which a round trip or a pause of one machine is short.
+    pub(crate) const STEP_ROWS_PER_LANE: u64 = 250_000;
+    /// The rows of several steps are in memory at once.
+    pub(crate) const ROOM_PER_STEP_BYTE: u64 = 8;
+    /// A call graph has fewer ends than this for each vertex. They take less than its values and results will.
+    pub(crate) const STAGED_ENDS_PER_VERTEX: u64 = 24;
+    pub(crate) const STAGED_ENDS_MIN: u64 = if cfg!(test) { 0 } else { 1 << 20 };
+    pub(crate) const BLOCK_ENDS: usize = if cfg!(test) { 4 } else { 1 << 10 };
+    /// A lane makes ties of so many ends in one phase, which takes a few MiB.
+    pub(crate) const PIECE_ENDS: usize = if cfg!(test) { 50 } else { 1 << 15 };
 }
 
 pub(crate) mod shard_staging {

@@ -6,9 +6,10 @@
 use std::ops::ControlFlow;
 
 use bytemuck::{Pod, Zeroable};
+use itertools::Itertools;
 use tidewater_host::Lanes;
 use tidewater_model::format::take;
-use tidewater_model::{Change, Edge, VertexId};
+use tidewater_model::{Change, Inserts, VertexId};
 use tidewater_placement::partitioner::{Batching, Hints, Mail, Malformed, Messages, Partitioner, Stop, Task, share_of};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -70,6 +71,15 @@ impl Edges {
         edges: impl IntoIterator<Item = (VertexId, VertexId)>,
     ) -> Result<(), EpochError> {
         let edges = Vec::from_iter(edges);
+        self.add_shares(peers, |share, count| part_of(&edges, share, count).iter().copied()).await
+    }
+
+    /// `edges_of` gives one of so many shares of this worker's edges.
+    async fn add_shares<Share: Iterator<Item = (VertexId, VertexId)>>(
+        &mut self,
+        peers: &mut Peers,
+        edges_of: impl Fn(usize, usize) -> Share + Sync,
+    ) -> Result<(), EpochError> {
         if !std::mem::replace(&mut self.are_shares_agreed, true) {
             self.agree_on_shares(peers).await?;
         }
@@ -77,10 +87,8 @@ impl Edges {
         let tasks = each_share(peers.lanes(), &mut self.shares, |share, partitioner| {
             let (homes, epoch) = (peers.homes(), peers.epoch().clone());
             let home = move |id| share_of(id, count) * workers + epoch.position(homes.of(id));
-            let own = &edges[edges.len() * share / count..edges.len() * (share + 1) / count];
-            partitioner.add_edges(own.iter().copied(), home)
+            partitioner.add_edges(edges_of(share, count), home)
         });
-        drop(edges);
         Work::new(tasks, |(), ()| ()).finish(peers).await
     }
 
@@ -96,24 +104,47 @@ impl Edges {
         Ok(())
     }
 
-    /// The same, for the inserts among the updates in `inbox`, and for imported `rows`.
-    pub async fn add_inserts(&mut self, peers: &mut Peers, inbox: Inbox, rows: Vec<Edge>) -> Result<(), EpochError> {
-        let mut edges = Vec::from_iter(rows.into_iter().map(|row| (row.src, row.dst)));
+    /// The same, for the inserts among the updates in `inbox`, and for imported `chunks`.
+    pub async fn add_inserts(
+        &mut self,
+        peers: &mut Peers,
+        inbox: Inbox,
+        mut chunks: Vec<Inserts>,
+    ) -> Result<(), EpochError> {
+        let mut edges = Vec::new();
         for update in inbox.plain_batches::<RoutedUpdate>(Channel::Updates)?.flatten() {
             if let Change::Insert(call) = update.change()? {
-                edges.push((call.src, call.dst));
+                edges.push(call);
             }
         }
         drop(inbox);
-        // A file that is in the order of its edges has a row for each day on which one was called.
-        edges.dedup();
-        self.add(peers, edges).await
+        chunks.push(edges.into());
+        let share_of = |share: usize, count: usize| {
+            let rows = chunks.iter().flat_map(move |it| part_of(&it.edges, share, count));
+            // A file that is in the order of its edges has a row for each call of one.
+            rows.map(|row| (row.src, row.dst)).dedup()
+        };
+        self.add_shares(peers, share_of).await
+    }
+
+    /// What its memory will come to while the plan is made.
+    pub fn peak_bytes(&self) -> u64 {
+        self.shares.iter().map(Partitioner::size).sum::<u64>() * ARC_BYTES
+    }
+
+    /// The most that it may come to.
+    pub fn peak_bytes_max(&self) -> u64 {
+        self.size_max.saturating_mul(ARC_BYTES)
     }
 
     /// The work of dividing the vertices into one part for each worker.
     pub fn plan(self) -> Work<'static, Hints> {
         Work::new(self.shares.into_iter().map(Partitioner::finish).collect(), Hints::join)
     }
+}
+
+fn part_of<T>(items: &[T], share: usize, count: usize) -> &[T] {
+    &items[items.len() * share / count..items.len() * (share + 1) / count]
 }
 
 /// Runs a job for each share, on a lane of its own.
@@ -240,7 +271,7 @@ pub(crate) mod tests {
 
     use tidewater_frontend::{Frontend, Wanted};
     use tidewater_model::hash::{below, mix};
-    use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, ClusterId, Import, Record, Source, SourceChange};
+    use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, ClusterId, Edge, Import, Record, Source, SourceChange};
     use tidewater_protocol::results::{Summary, Traffic};
     use tidewater_protocol::settings::{Limits, Settings};
     use tidewater_testkit::example_cluster;

@@ -1,69 +1,171 @@
 //! Fetching the bulk chunks that a worker is to read.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_cluster::chunk_copy;
 use tidewater_cluster::store::{Loss, read_again};
+use tidewater_compute::cores::RowSource;
 use tidewater_compute::exchange::Peers;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
 use tidewater_model::{BulkChunk, ClusterId, Inserts, Omission, Position};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::memory::CHUNK_ROW_BYTES;
+use tidewater_protocol::memory::{CHUNK_ROW_BYTES, MemoryGuard};
 
-use crate::leader::Wave;
-use crate::limits::chunks::{ROOM_PER_BYTE_AHEAD, WAVES_AHEAD};
+use crate::leader::AdmittedChunk;
+use crate::limits::chunks::{
+    CHUNKS_AHEAD_MAX, CHUNKS_AHEAD_MIN, LIMIT_PER_SPARE_BYTE, ROOM_PER_BYTE_AHEAD, ROWS_AHEAD_PER_LANE,
+};
 
-/// Reads this worker's chunk of each wave. All workers wait for the slowest, so the next is fetched a wave early.
+/// This worker's share of one superstep's chunks. The next few are fetched and unpacked in the background, on as many threads.
 ///
-/// A worker with several lanes applies a chunk sooner than one thread can fetch and unpack it. So it does both for a few
-/// waves ahead, in the background, if it has memory to spare.
-#[derive(Default)]
+/// Both readings of an import deal its chunks out alike, so what a preview has fetched need not be fetched again.
 pub(crate) struct ChunkReader {
-    ahead: Vec<Fetch>,
+    host: Host,
+    cluster: ClusterId,
+    memory: MemoryGuard,
+    rows_ahead_max: u64,
+    /// How many chunks all workers have been dealt in this reading.
+    dealt: usize,
+    is_preview: bool,
+    fetching: VecDeque<(AdmittedChunk, Fetch)>,
+    waiting: VecDeque<AdmittedChunk>,
+    /// Objects that a preview has read, as far as there is room.
+    kept: BTreeMap<Position, Bytes>,
+    kept_bytes: u64,
 }
 
 /// An object on its way from the store.
 struct Fetch {
-    key: String,
-    rows: u64,
     outcome: oneshot::Receiver<Fetched>,
     _task: Task,
 }
 
 enum Fetched {
     Object(Result<Bytes, StoreError>),
-    Rows(Inserts),
+    Rows(Unpacked),
+}
+
+struct Unpacked {
+    rows: Inserts,
+    object: Bytes,
+}
+
+/// How far a chunk is unpacked in the background.
+#[derive(Clone, Copy, PartialEq)]
+enum Unpacking {
+    Nothing,
+    Edges,
+    All,
 }
 
 impl ChunkReader {
-    /// The rows of this worker's chunk that are to be applied. `None` if no worker has a chunk in this wave.
-    pub(crate) async fn read(&mut self, peers: &Peers, wave: &Wave) -> Result<Option<Inserts>, EpochError> {
-        let (host, cluster, mut earlier) = (peers.host(), peers.epoch().cluster, std::mem::take(&mut self.ahead));
-        let mut fetch = |chunk: &BulkChunk, should_unpack| {
-            let key = chunk.key(cluster);
-            let begun = earlier
-                .iter()
-                .position(|fetch| fetch.rows == chunk.rows && fetch.key == key)
-                .map(|at| earlier.swap_remove(at));
-            begun.unwrap_or_else(|| Fetch::begin(host, cluster, chunk, should_unpack))
-        };
-        let rows = match wave.chunks.get(peers.position()) {
-            Some(admitted) => {
-                peers.memory().ensure_room(admitted.chunk.rows * CHUNK_ROW_BYTES)?;
-                admitted.sequence(
-                    fetch(&admitted.chunk, false).finish(host, cluster, admitted.position, &admitted.chunk).await?,
-                )
+    pub(crate) fn new(peers: &Peers, is_preview: bool) -> Self {
+        Self {
+            host: peers.host().clone(),
+            cluster: peers.epoch().cluster,
+            memory: peers.memory().clone(),
+            rows_ahead_max: ROWS_AHEAD_PER_LANE * peers.lanes().count() as u64,
+            dealt: 0,
+            is_preview,
+            fetching: VecDeque::new(),
+            waiting: VecDeque::new(),
+            kept: BTreeMap::new(),
+            kept_bytes: 0,
+        }
+    }
+
+    /// Takes this worker's share of a wave's chunks, and begins to fetch them.
+    pub(crate) fn deal(&mut self, peers: &Peers, chunks: Vec<AdmittedChunk>) {
+        let (first, workers) = (self.dealt, peers.worker_count());
+        self.dealt += chunks.len();
+        let own = (first..).zip(chunks).filter(|(number, _)| number % workers == peers.position());
+        self.waiting.extend(own.map(|(_, chunk)| chunk));
+        self.fetch_ahead();
+    }
+
+    /// How many rows it has left, about.
+    pub(crate) fn rows(&self) -> u64 {
+        let chunks = self.fetching.iter().map(|it| &it.0).chain(&self.waiting);
+        chunks.fold(0, |sum, admitted| admitted.chunk.rows.saturating_add(sum))
+    }
+
+    /// Goes on to the second reading. It drops what the first has left unread.
+    pub(crate) fn end_preview(&mut self) {
+        (self.dealt, self.is_preview) = (0, false);
+        self.fetching.clear();
+        self.waiting.clear();
+    }
+
+    /// Lets go of the objects that will be needed last, until the rest take no more than this.
+    pub(crate) fn keep_at_most(&mut self, bytes: u64) {
+        while self.kept_bytes > bytes
+            && let Some((_, object)) = self.kept.pop_last()
+        {
+            self.kept_bytes -= object.len() as u64;
+        }
+    }
+
+    fn fetch_ahead(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let room = self.memory.room_bytes();
+        if let Some((room, limit)) = room.zip(self.memory.limit_bytes()) {
+            self.keep_at_most(self.kept_bytes.saturating_sub((limit / LIMIT_PER_SPARE_BYTE).saturating_sub(room)));
+        }
+        let mut rows = self.fetching.iter().fold(0, |sum, it| it.0.chunk.rows.saturating_add(sum));
+        while let Some(next) = self.waiting.front() {
+            rows = rows.saturating_add(next.chunk.rows);
+            let has_room = room.is_none_or(|room| rows <= room / ROOM_PER_BYTE_AHEAD / CHUNK_ROW_BYTES);
+            let is_wanted = match self.fetching.len() {
+                0 => true,
+                ..CHUNKS_AHEAD_MIN => has_room,
+                ..CHUNKS_AHEAD_MAX => has_room && rows <= self.rows_ahead_max,
+                _ => false,
+            };
+            let Some(next) = self.waiting.pop_front_if(|_| is_wanted) else { break };
+            let unpacking = match (has_room, self.is_preview) {
+                (false, _) => Unpacking::Nothing,
+                (true, true) => Unpacking::Edges,
+                (true, false) => Unpacking::All,
+            };
+            let kept = self.kept.remove(&next.position).inspect(|object| self.kept_bytes -= object.len() as u64);
+            let sequenced = next.clone();
+            let fetch = Fetch::begin(&self.host, self.cluster, &next.chunk, kept, unpacking, move |rows| {
+                sequenced.sequence(rows)
+            });
+            self.fetching.push_back((next, fetch));
+        }
+    }
+}
+
+#[async_trait]
+impl RowSource for ChunkReader {
+    fn next_rows(&self) -> Option<u64> {
+        self.fetching.front().map(|(admitted, _)| admitted.chunk.rows)
+    }
+
+    async fn take(&mut self, rows_max: u64) -> Result<Vec<Inserts>, EpochError> {
+        let (mut taken, mut rows) = (Vec::new(), 0_u64);
+        while let Some((admitted, fetch)) =
+            self.fetching.pop_front_if(|(next, _)| taken.is_empty() || rows.saturating_add(next.chunk.rows) <= rows_max)
+        {
+            let AdmittedChunk { chunk, position, .. } = &admitted;
+            rows = rows.saturating_add(chunk.rows);
+            self.memory.ensure_room(chunk.rows.saturating_mul(CHUNK_ROW_BYTES))?;
+            let sequence = |rows| admitted.sequence(rows);
+            let Unpacked { rows, object } = fetch.finish(&self.host, self.cluster, *position, chunk, sequence).await?;
+            if self.is_preview {
+                self.kept_bytes += object.len() as u64;
+                self.kept.insert(*position, object);
             }
-            None => Inserts::default(),
-        };
-        let next = Vec::from_iter(wave.next_chunks.iter().skip(peers.position()).step_by(peers.worker_count()));
-        let bytes =
-            next.iter().fold(0_u64, |sum, chunk| sum.saturating_add(chunk.rows.saturating_mul(CHUNK_ROW_BYTES)));
-        let has_room = || peers.memory().room_bytes().is_none_or(|room| bytes <= room / ROOM_PER_BYTE_AHEAD);
-        let should_unpack = !next.is_empty() && peers.lanes().count() > 1 && has_room();
-        let waves = if should_unpack { WAVES_AHEAD } else { 1 };
-        self.ahead = next.into_iter().take(waves).map(|chunk| fetch(chunk, should_unpack)).collect();
-        Ok((!wave.chunks.is_empty()).then_some(rows))
+            taken.push(rows);
+            self.fetch_ahead();
+        }
+        Ok(taken)
     }
 }
 
@@ -74,24 +176,46 @@ pub(crate) async fn read_chunk(
     position: Position,
     chunk: &BulkChunk,
 ) -> Result<Inserts, EpochError> {
-    Fetch::begin(host, cluster, chunk, false).finish(host, cluster, position, chunk).await
+    let fetch = Fetch::begin(host, cluster, chunk, None, Unpacking::Nothing, |rows| rows);
+    Ok(fetch.finish(host, cluster, position, chunk, |rows| rows).await?.rows)
 }
 
 impl Fetch {
-    fn begin(host: &Host, cluster: ClusterId, chunk: &BulkChunk, should_unpack: bool) -> Self {
+    /// `sequence` leaves the rows that are wanted.
+    fn begin(
+        host: &Host,
+        cluster: ClusterId,
+        chunk: &BulkChunk,
+        kept: Option<Bytes>,
+        unpacking: Unpacking,
+        sequence: impl FnOnce(Inserts) -> Inserts + Send + 'static,
+    ) -> Self {
         let (sender, outcome) = oneshot::channel();
-        let (own_host, own_chunk) = (host.clone(), chunk.clone());
+        let (own_host, chunk) = (host.clone(), chunk.clone());
         let task = Task::spawn(&*host.runtime, async move {
-            let fetched = match own_host.store.get(&own_chunk.key(cluster)).await {
-                Ok(object) if should_unpack => {
-                    let unpack = move || own_chunk.unpack(&object).map_or(Fetched::Object(Ok(object)), Fetched::Rows);
+            let answer = match kept {
+                Some(object) => Ok(object),
+                None => own_host.store.get(&chunk.key(cluster)).await,
+            };
+            let fetched = match answer {
+                Ok(object) if unpacking != Unpacking::Nothing => {
+                    let unpack = move || {
+                        let rows = match unpacking {
+                            Unpacking::Edges => chunk.unpack_edges(&object).map(Inserts::from),
+                            _ => chunk.unpack(&object),
+                        };
+                        match rows {
+                            Ok(rows) => Fetched::Rows(Unpacked { rows: sequence(rows), object }),
+                            Err(_) => Fetched::Object(Ok(object)),
+                        }
+                    };
                     own_host.runtime.offload(unpack).await
                 }
                 answer => Fetched::Object(answer),
             };
             drop(sender.send(fetched));
         });
-        Self { key: chunk.key(cluster), rows: chunk.rows, outcome, _task: task }
+        Self { outcome, _task: task }
     }
 
     /// A chunk is part of the log, so one that is missing or damaged, and has no copy there, is as grave as a damaged
@@ -103,17 +227,20 @@ impl Fetch {
         cluster: ClusterId,
         position: Position,
         chunk: &BulkChunk,
-    ) -> Result<Inserts, EpochError> {
+        sequence: impl Fn(Inserts) -> Inserts,
+    ) -> Result<Unpacked, EpochError> {
+        let key = chunk.key(cluster);
+        let unpack = |object: &Bytes| chunk.unpack(object).map(|rows| Unpacked { rows: sequence(rows), object: object.clone() });
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
         let mut answer = match self.outcome.await {
-            Ok(Fetched::Rows(rows)) => return Ok(rows),
+            Ok(Fetched::Rows(unpacked)) => return Ok(unpacked),
             Ok(Fetched::Object(answer)) => answer,
             // The task is dropped unfinished only when the node is shutting down.
             Err(oneshot::Canceled) => return std::future::pending().await,
         };
         let mut may_have_copy = true;
         loop {
-            let loss = match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {
+            let loss = match read_again(host, &key, answer, unpack).await {
                 Ok(rows) => return Ok(rows),
                 Err(Loss::Damaged(error)) => Some(error.to_string()),
                 Err(Loss::Store(StoreError::Missing(_))) => Some("that is missing".into()),
@@ -126,8 +253,8 @@ impl Fetch {
                 match (chunk_copy::read(host, position, chunk).await, loss) {
                     (Ok(Some(object)), loss) => {
                         let reason = loss.as_deref().unwrap_or("the store cannot give it");
-                        tracing::warn!("the log's copy stands in for the import {}, since {reason}", self.key);
-                        return chunk.unpack(&object).map_err(|error| lost(error.to_string()));
+                        tracing::warn!("the log's copy stands in for the import {key}, since {reason}");
+                        return unpack(&object).map_err(|error| lost(error.to_string()));
                     }
                     (Ok(None), Some(reason)) => return Err(lost(reason)),
                     (Ok(None), None) => may_have_copy = false,
@@ -138,7 +265,7 @@ impl Fetch {
                 }
             }
             host.runtime.sleep(RETRY_PAUSE).await;
-            answer = host.store.get(&self.key).await;
+            answer = host.store.get(&key).await;
         }
     }
 }

@@ -3,10 +3,19 @@
 use std::time::Duration;
 
 pub(crate) mod chunks {
-    /// The leader names the chunks of so many waves in advance.
-    pub(crate) const WAVES_AHEAD: usize = 3;
-    /// Those are unpacked early only if they take at most one part in this many of the room that a worker has left.
+    /// A worker fetches and unpacks so many rows ahead for each lane, which is about three steps of loading,
+    pub(crate) const ROWS_AHEAD_PER_LANE: u64 = 750_000;
+    /// in at least and at most so many chunks,
+    pub(crate) const CHUNKS_AHEAD_MIN: usize = 2;
+    pub(crate) const CHUNKS_AHEAD_MAX: usize = 32;
+    /// if they take at most one part in this many of the room that it has left.
     pub(crate) const ROOM_PER_BYTE_AHEAD: u64 = 8;
+    /// A preview takes in so many rows at a time for each lane.
+    pub(crate) const PREVIEWED_ROWS_PER_LANE: u64 = 500_000;
+    /// Its chunks are kept for the second reading while they take less than twice what the plan does, and so much more,
+    pub(crate) const KEPT_BYTES_MIN: u64 = 64 << 20;
+    /// and while a worker has one part in this many of its limit to spare.
+    pub(crate) const LIMIT_PER_SPARE_BYTE: u64 = 4;
 }
 
 pub(crate) mod alert_searches {

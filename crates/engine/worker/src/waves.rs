@@ -1,15 +1,27 @@
 //! The first phase of a superstep: taking the leader's waves of updates, up to the one that brings the plan.
 
-use tidewater_compute::cores::Core;
-use tidewater_compute::exchange::{Channel, Inbox, Outbox, Peers};
+use bytemuck::{Pod, Zeroable};
+use tidewater_compute::cores::{Core, RowSource};
+use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_compute::planning::Edges;
 use tidewater_placement::partitioner::Hints;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::CHUNK_ROW_BYTES;
 
 use crate::checkpoint::Fallback;
 use crate::chunks::ChunkReader;
 use crate::leader::{Leader, Purpose, SuperstepPlan, Wave};
+use crate::limits::chunks::{KEPT_BYTES_MIN, PREVIEWED_ROWS_PER_LANE, ROOM_PER_BYTE_AHEAD};
 use crate::timing::PhaseTimer;
+
+/// How many rows of a preview the workers have yet to take in.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct UnreadRows(u64);
+
+impl Aggregate for UnreadRows {
+    const TAG: [u8; 4] = *b"unrd";
+}
 
 /// A wave, and the updates in it whose callees have their home here.
 pub(crate) struct Received {
@@ -21,12 +33,11 @@ pub(crate) struct Received {
 pub(crate) struct Waves {
     /// Only in the first superstep, and only if the recovery passed over a checkpoint for want of the store.
     fallback: Option<Fallback>,
-    chunks: ChunkReader,
 }
 
 impl Waves {
     pub(crate) fn new(fallback: Option<Fallback>) -> Self {
-        Self { fallback, chunks: ChunkReader::default() }
+        Self { fallback }
     }
 
     /// What the leader sends next.
@@ -52,20 +63,25 @@ impl Waves {
         leader: &mut Option<Leader>,
         core: &mut dyn Core,
     ) -> Result<SuperstepPlan, EpochError> {
+        let mut chunks = ChunkReader::new(peers, received.wave.purpose != Purpose::Apply);
         if received.wave.purpose != Purpose::Apply {
-            if let Some(hints) = core.serving(self.preview(received, peers, leader)).await? {
+            if let Some(hints) = core.serving(self.preview(received, &mut chunks, peers, leader)).await? {
                 core.begin_placed_import(hints);
             }
+            chunks.end_preview();
             received = core.serving(self.next(peers, leader)).await?;
         }
         loop {
             let Received { wave, inbox } = received;
-            if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
-                let rows = core.serving(self.chunks.read(peers, &wave)).await?;
-                core.apply(peers, inbox, rows, wave.times).await?;
+            if !wave.chunks.is_empty() {
+                let turns = wave.chunks.len().div_ceil(peers.worker_count());
+                chunks.deal(peers, wave.chunks);
+                core.import(peers, inbox, (&mut chunks, turns), wave.times).await?;
+            } else if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
+                core.apply(peers, inbox, None, wave.times).await?;
             }
             if let Some(plan) = wave.plan {
-                (self.fallback, self.chunks) = Default::default();
+                self.fallback = None;
                 core.end_waves()?;
                 return Ok(plan);
             }
@@ -77,18 +93,29 @@ impl Waves {
     async fn preview(
         &mut self,
         mut received: Received,
+        chunks: &mut ChunkReader,
         peers: &mut Peers,
         leader: &mut Option<Leader>,
     ) -> Result<Option<Hints>, EpochError> {
         let mut timer = PhaseTimer::start(&peers.host().runtime);
         let mut edges = Edges::for_import(peers);
         while received.wave.purpose == Purpose::Preview {
-            let rows = self.chunks.read(peers, &received.wave).await?;
-            edges.add_inserts(peers, received.inbox, rows.unwrap_or_default().edges).await?;
+            // This wave's chunks are fetched while earlier ones are taken in.
+            let earlier_rows = chunks.rows();
+            chunks.deal(peers, received.wave.chunks);
+            preview_some(&mut edges, received.inbox, chunks, earlier_rows, peers).await?;
             received = self.next(peers, leader).await?;
         }
         if received.wave.purpose != (Purpose::EndPreview { is_worth_placing: true }) {
             return Ok(None);
+        }
+        loop {
+            let mut outbox = Outbox::default();
+            outbox.add(UnreadRows(chunks.rows()));
+            if peers.exchange_by_leader(outbox).await?.sum::<UnreadRows>().0 == 0 {
+                break;
+            }
+            preview_some(&mut edges, Inbox::default(), chunks, u64::MAX, peers).await?;
         }
         timer.end("preview");
         let hints = edges.plan().finish(peers).await?;
@@ -96,4 +123,21 @@ impl Waves {
         timer.log_placing(peers);
         Ok(Some(hints))
     }
+}
+
+/// Gives the partitioner the inserts in `inbox`, and up to so many rows of chunks.
+async fn preview_some(
+    edges: &mut Edges,
+    inbox: Inbox,
+    chunks: &mut ChunkReader,
+    rows_max: u64,
+    peers: &mut Peers,
+) -> Result<(), EpochError> {
+    let fitting = peers.memory().room_bytes().map_or(u64::MAX, |room| room / ROOM_PER_BYTE_AHEAD / CHUNK_ROW_BYTES);
+    let wanted = rows_max.min(fitting).min(PREVIEWED_ROWS_PER_LANE * peers.lanes().count() as u64);
+    let rows = if rows_max > 0 { chunks.take(wanted).await? } else { Vec::new() };
+    edges.add_inserts(peers, inbox, rows).await?;
+    let spare_bytes = edges.peak_bytes_max().saturating_sub(edges.peak_bytes());
+    chunks.keep_at_most((spare_bytes / 4 * 3).min(KEPT_BYTES_MIN + 2 * edges.peak_bytes()));
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod paged;
 mod saving;
 pub(crate) mod scrubber;
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -125,6 +126,32 @@ pub trait Saveable: Send {
     fn absorb_vertices(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
 }
 
+/// The chunks of an import that one worker is to read.
+#[async_trait]
+pub trait RowSource: Send {
+    /// About how many rows the next has, if any is left.
+    fn next_rows(&self) -> Option<u64>;
+
+    /// The rows of the next, and of as many more as stay within `rows_max`.
+    async fn take(&mut self, rows_max: u64) -> Result<Vec<Inserts>, EpochError>;
+
+    /// Whether all have been taken.
+    fn is_empty(&self) -> bool {
+        self.next_rows().is_none()
+    }
+}
+
+#[async_trait]
+impl RowSource for VecDeque<Inserts> {
+    fn next_rows(&self) -> Option<u64> {
+        self.front().map(|rows| rows.edges.len() as u64)
+    }
+
+    async fn take(&mut self, _: u64) -> Result<Vec<Inserts>, EpochError> {
+        Ok(Vec::from_iter(self.pop_front()))
+    }
+}
+
 /// One worker's share of the graph, with its programs' values and its placement.
 ///
 /// The methods are in the order of a superstep. Every worker must call those that take [`Peers`] mutably alike, since
@@ -166,6 +193,17 @@ pub trait Core: Send {
         rows: Option<Inserts>,
         times: Range<Time>,
     ) -> Result<(), EpochError>;
+
+    /// Applies a wave that has chunks, of which no worker has more than `turns`.
+    async fn import(
+        &mut self,
+        peers: &mut Peers,
+        inbox: Inbox,
+        (rows, turns): (&mut dyn RowSource, usize),
+        times: Range<Time>,
+    ) -> Result<(), EpochError> {
+        import_by_turns(self, peers, inbox, (rows, turns), times).await
+    }
 
     /// Follows a superstep's last wave, and ends a placed import if one was begun.
     fn end_waves(&mut self) -> Result<(), EpochError>;
@@ -246,6 +284,22 @@ pub trait Core: Send {
     fn as_paged(&mut self) -> Option<&mut PagedCore> {
         None
     }
+}
+
+/// [`Core::import`] as that many waves, with one chunk for each worker.
+pub(crate) async fn import_by_turns(
+    core: &mut (impl Core + ?Sized),
+    peers: &mut Peers,
+    mut inbox: Inbox,
+    (rows, turns): (&mut dyn RowSource, usize),
+    mut times: Range<Time>,
+) -> Result<(), EpochError> {
+    for _ in 0..turns {
+        let chunk = tidewater_host::race(async { match core.serve_readers().await {} }, rows.take(0)).await?.pop();
+        core.apply(peers, std::mem::take(&mut inbox), Some(chunk.unwrap_or_default()), times.clone()).await?;
+        times.start = times.end;
+    }
+    Ok(())
 }
 
 impl dyn Core + '_ {

@@ -4,8 +4,6 @@
 //! worker that has read them asks the homes where their ends are, and sends each row once. That is two more exchanges
 //! for half of the bytes. A row whose end is that of the row before does not ask again.
 
-use std::slice::Iter;
-
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Place;
 use tidewater_model::format::FormatError;
@@ -108,25 +106,25 @@ impl Directory {
         let asking = lanes.map(0..lanes.count(), |lane, _| Asked::send(questions_of(lane), self.homes()));
         let (asked, questions): (Vec<_>, Vec<_>) = asking.into_iter().unzip();
         outbox.post_all(Channel::Imported, questions);
-        let answers = self.answer::<Q>(&peers.exchange_in_bulk(outbox).await?)?;
+        let answers = self.answer::<Q>(&peers.exchange_in_bulk(outbox).await?, Channel::Imported)?;
+        let mut outbox = Outbox::default();
+        outbox.post_all(Channel::Imported, answers);
 
-        // Answers are in the order of the questions, so they need not say what they are about.
-        let inbox = peers.exchange_in_bulk(answers).await?;
-        let mut answers = vec![Vec::new(); peers.size()];
-        for (home, body) in inbox.messages(Channel::Imported) {
-            answers[home].extend_from_slice(items::<PackedPlace>(body)?);
-        }
-        drop(inbox);
-        let mut rest = Vec::from_iter(answers.iter().map(Vec::as_slice));
-        let shares = Vec::from_iter(asked.iter().map(|asked| asked.take_share(&mut rest)));
+        let counts = Vec::from_iter(asked.iter().map(|asked| &asked.counts));
+        let shares = answers_by_lane(&peers.exchange_in_bulk(outbox).await?, Channel::Imported, &counts)?;
         lanes.map(asked.into_iter().zip(shares), |_, (asked, answers)| asked.places(answers)).into_iter().collect()
     }
 
-    fn answer<Q: Question>(&mut self, inbox: &Inbox) -> Result<Outbox, EpochError> {
+    /// Answers a channel of ids with their places. A new vertex goes where its hint says, or else stays here.
+    pub(crate) fn place_all(&mut self, inbox: &Inbox, channel: Channel) -> Result<Vec<SendBuffers>, EpochError> {
+        self.answer::<Callee>(inbox, channel)
+    }
+
+    fn answer<Q: Question>(&mut self, inbox: &Inbox, channel: Channel) -> Result<Vec<SendBuffers>, EpochError> {
         let Self { lanes, parts, .. } = self;
         let part_for = |question: &Q| share_of(question.id(), lanes.count());
         let mut sorter = Sorter::new(lanes);
-        let questions = sorter.sort(inbox, Channel::Imported, part_for)?;
+        let questions = sorter.sort(inbox, channel, part_for)?;
         let places = lanes.map(parts, |lane, part| {
             let mut places = Vec::new();
             for (question, next) in ahead(questions.to(lane)) {
@@ -140,7 +138,7 @@ impl Directory {
             let own = |(part, places): (usize, &'_ Vec<_>)| questions.sent_before(lane, part)..places.len();
             let mut unread = Vec::from_iter(places.iter().enumerate().map(own));
             let mut answers = SendBuffers::default();
-            for run in inbox.shared_plain_items::<Q>(Channel::Imported, lanes, lane) {
+            for run in inbox.shared_plain_items::<Q>(channel, lanes, lane) {
                 let (asker, run) = run?;
                 for part in run.iter().map(part_for) {
                     answers.write_plain(asker, &places[part][unread[part].next().expect("each has its answer")]);
@@ -148,10 +146,26 @@ impl Directory {
             }
             Ok::<_, FormatError>(answers)
         });
-        let mut outbox = Outbox::default();
-        outbox.post_all(Channel::Imported, answers.into_iter().collect::<Result<Vec<_>, _>>()?);
-        Ok(outbox)
+        Ok(answers.into_iter().collect::<Result<_, _>>()?)
     }
+}
+
+/// Each lane's answers from each home, given how many questions it sent there. Answers are in the order of the questions,
+/// so they need not say what they are about.
+pub(crate) fn answers_by_lane(
+    inbox: &Inbox,
+    channel: Channel,
+    counts: &[impl AsRef<[usize]>],
+) -> Result<Vec<Vec<Vec<PackedPlace>>>, FormatError> {
+    let mut answers = Vec::from_iter(counts.iter().map(|counts| vec![Vec::new(); counts.as_ref().len()]));
+    for (home, body) in inbox.messages(channel) {
+        let mut rest = items::<PackedPlace>(body)?;
+        for (answers, counts) in answers.iter_mut().zip(counts) {
+            let lacking = counts.as_ref()[home] - answers[home].len();
+            answers[home].extend_from_slice(rest.split_off(..lacking.min(rest.len())).unwrap_or_default());
+        }
+    }
+    Ok(answers)
 }
 
 /// Whom one lane has asked.
@@ -177,13 +191,8 @@ impl Asked {
         (asked, buffers)
     }
 
-    /// Takes this lane's answers from the front of each home's.
-    fn take_share<'a>(&self, answers: &mut [&'a [PackedPlace]]) -> Vec<Iter<'a, PackedPlace>> {
-        let shares = answers.iter_mut().zip(&self.counts).map(|(rest, &count)| rest.split_off(..count));
-        shares.map(|share| share.unwrap_or_default().iter()).collect()
-    }
-
-    fn places(self, mut answers: Vec<Iter<'_, PackedPlace>>) -> Result<Vec<PackedPlace>, EpochError> {
+    fn places(self, answers: Vec<Vec<PackedPlace>>) -> Result<Vec<PackedPlace>, EpochError> {
+        let mut answers = Vec::from_iter(answers.iter().map(|answers| answers.iter()));
         let mut place = PackedPlace::zeroed();
         let answer = |home: Option<u16>| {
             if let Some(home) = home {

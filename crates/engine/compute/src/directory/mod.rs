@@ -27,6 +27,7 @@ use tidewater_protocol::results::WorkerReport;
 pub use self::call_records::send_call_record;
 pub(crate) use self::call_records::{RoutedCall, without_insert};
 pub use self::checksums::Checksums;
+pub(crate) use self::imports::answers_by_lane;
 pub use self::mark_notes::MarkNotes;
 use self::part::{Part, Plan};
 pub(crate) use self::reports::{Now, Unfinished, expiry_part_edges_max, load_report, post_conditions};

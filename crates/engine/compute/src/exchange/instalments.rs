@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::Rank;
-use tidewater_model::hash::mix;
 
 use super::aggregate::{Aggregate, Aggregates};
 use super::frame::Frame;
@@ -48,9 +47,9 @@ impl Instalments {
     pub(super) fn take(&mut self, bytes_max: usize) -> Frame {
         let (bytes_max, piece_bytes_max) = (bytes_max.min(self.half_share), PIECE_BYTES_MAX.min(self.half_share));
         if self.bytes > bytes_max {
-            // Each worker has its own order of addressees, so that nobody gets everybody's first instalment. Messages to
-            // one addressee keep their order.
-            let order = |message: &Posted| message.to.map(|to| mix((self.from << 16 | to) as u64));
+            // Each worker begins with the one after itself, so every link is used and nobody gets several instalments at
+            // once. Messages to one addressee keep their order.
+            let order = |message: &Posted| message.to.map(|to| to.wrapping_sub(self.from));
             self.messages.make_contiguous().sort_by_key(order);
         }
         let (mut frame, left) = (Frame::default(), self.bytes.saturating_sub(bytes_max));

@@ -110,6 +110,10 @@ pub enum Channel {
     Zeros(u8),
     /// The places of refilled vertices and of their neighbours, for the workers that mirror them.
     Border,
+    /// The ends of imported rows, for their homes,
+    PlaceQuestions,
+    /// and where those say that they are.
+    PlaceAnswers,
 }
 
 impl Channel {
@@ -117,6 +121,7 @@ impl Channel {
         match self {
             Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
             Self::CallRecords | Self::MarkNotes | Self::MetConditions => Traffic::Updates,
+            Self::PlaceQuestions | Self::PlaceAnswers => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
             Self::Zeros(_) | Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::HandsetUses(_) | Self::OtherUsers(_) => Traffic::Values,
@@ -344,7 +349,7 @@ impl Outbox {
 }
 
 /// What one worker gets out of an exchange. Each channel is in the order of the senders' ranks, and then as written.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Inbox {
     messages: Vec<Message>,
     sums: Aggregates,

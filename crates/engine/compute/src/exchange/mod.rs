@@ -35,7 +35,7 @@ pub use self::mailbox::Mailbox;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
 use self::messages::{Message, edit_each};
 use crate::limits::exchange::{
-    PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
+    BULK_INSTALMENTS, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
 };
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.
@@ -202,18 +202,18 @@ impl Peers {
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
     pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
         let (legs, shortcut) = (Arc::clone(&self.legs), self.shortcut.clone());
-        self.exchange_over(&legs, shortcut.as_deref(), outbox).await
+        self.exchange_over(&legs, shortcut.as_deref(), outbox, 1).await
     }
 
     /// The same in far fewer frames, if workers other than the leader have only sums to give. All must choose alike.
     pub async fn exchange_by_leader(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        self.exchange_over(&Arc::clone(&self.legs_by_leader), None, outbox).await
+        self.exchange_over(&Arc::clone(&self.legs_by_leader), None, outbox, 1).await
     }
 
     /// The same for a run of exchanges in which bytes cost more than frames, so that passing them on would not pay.
     pub async fn exchange_in_bulk(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
         let legs = self.epoch.settings.route.for_bulk(self.worker_count()).legs(&self.epoch.members, self.position());
-        self.exchange_over(&in_ranks(legs, &self.epoch), None, outbox).await
+        self.exchange_over(&in_ranks(legs, &self.epoch), None, outbox, BULK_INSTALMENTS).await
     }
 
     /// Small outboxes take the `shortcut`, if there is one. If any outbox is left after that, it goes over the `legs`.
@@ -222,12 +222,13 @@ impl Peers {
         legs: &[Leg],
         mut shortcut: Option<&[Leg]>,
         outbox: Outbox,
+        instalments_at_once: usize,
     ) -> Result<Inbox, EpochError> {
         let (began, waited_before) = (self.host.runtime.now(), self.waited);
         let mut unsent = Instalments::new(outbox, self.rank, if legs.len() > 1 { self.size() } else { 1 });
         let (mut received, mut pieces) = (Frame::default(), Pieces::default());
-        let instalment_bytes_max =
-            self.epoch.settings.limits.instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
+        let instalment_bytes_max = self.epoch.settings.limits.instalment_bytes_max.saturating_mul(instalments_at_once);
+        let instalment_bytes_max = instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
         loop {
             self.memory.check()?;
             let (legs, mut frame) = match shortcut.take() {

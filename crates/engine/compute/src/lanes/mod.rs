@@ -27,7 +27,7 @@ use self::apply::Shard;
 use self::refill::{Loss, Refill};
 use self::rounds::Programs;
 use self::saved::Upkeep;
-use crate::cores::{Base, Core, CoreMaker, Holding, Saveable};
+use crate::cores::{Base, Core, CoreMaker, Holding, RowSource, Saveable, import_by_turns};
 use crate::exchange::{Channel, Inbox, Outbox, Peers};
 use crate::migrate::{Migration, Migrator, Moves};
 use crate::publish::{Pins, Published, Publisher};
@@ -165,6 +165,20 @@ impl Core for LanesCore {
         self.shard.apply(peers, inbox, rows, times).await?;
         self.upkeep.serve(self.shard.store_mut());
         Ok(())
+    }
+
+    async fn import(
+        &mut self,
+        peers: &mut Peers,
+        inbox: Inbox,
+        (rows, turns): (&mut dyn RowSource, usize),
+        times: Range<Time>,
+    ) -> Result<(), EpochError> {
+        if !self.is_full_run() {
+            return import_by_turns(self, peers, inbox, (rows, turns), times).await;
+        }
+        self.apply(peers, inbox, None, times).await?;
+        self.shard.import(peers, rows, |store| self.upkeep.serve(store)).await
     }
 
     fn end_waves(&mut self) -> Result<(), EpochError> {

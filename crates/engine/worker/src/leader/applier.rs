@@ -23,7 +23,7 @@ use super::log_end::LogEnd;
 use super::plan::{Purpose, Wave};
 use super::portion::Portions;
 use super::preview::{Preview, first_imported};
-use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
+use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES};
 use super::sequencer::Sequencer;
 use super::shared_cutoffs::SharedCutoffs;
 use crate::chunks::read_chunk;
@@ -348,17 +348,15 @@ impl LogApplier {
         self.fill_backlog();
     }
 
-    /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
-    /// applied before chunks, so only one that touches no edge may follow a chunk.
+    /// Takes one wave from the backlog: its batches and its bulk chunks. Batches are applied before chunks, so only one that
+    /// removes no edge may follow a chunk.
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
-        let is_mark = |update: &Update| update.change.is_mark();
+        let is_removal = |update: &Update| matches!(update.change, Change::Expire { .. });
         let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
-            Record::Bulk(chunk) => {
-                chunks < homes.worker_count() && (logged.position == self.examined || !sequencer.doubts_latest(chunk))
-            }
-            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
+            Record::Bulk(chunk) => logged.position == self.examined || !sequencer.doubts_latest(chunk),
+            Record::Batch(batch) => chunks == 0 || !batch.updates.iter().any(is_removal),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
@@ -401,8 +399,7 @@ impl LogApplier {
             chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
         }
         let times = time_before..self.sequencer.stream_time();
-        let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.worker_count()));
-        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
+        Ok(Wave { purpose: Purpose::Apply, is_full_run: self.full_run.is_some(), chunks, times, plan: None })
     }
 
     /// Sends the fields and the notes that go with the wave that was just taken.
@@ -610,9 +607,13 @@ mod tests {
     }
 
     #[test]
-    fn a_wave_has_at_most_one_chunk_for_each_worker_and_none_that_was_seen_before() {
-        let (waves, applied) = first_superstep(&[0, 1, 1, 2, 3, 4].map(chunk), Declaration::default()).unwrap();
-        assert_eq!((waves, applied.cutoff), (vec![2, 2, 1], 6));
+    fn a_wave_has_all_chunks_up_to_a_removal_and_none_that_was_seen_before() {
+        let batch = |seq, change| Record::Batch(tidewater_model::Batch::numbered(Source::new("a").unwrap(), seq, [change]));
+        let mut records = Vec::from([0, 1, 1, 2, 3, 4].map(chunk));
+        records.insert(1, batch(0, Change::Insert(tidewater_model::Edge { src: 1, dst: 2, weight: 1, time: 0 })));
+        records.insert(6, batch(1, Change::Expire { src: 1, dst: 2 }));
+        let (waves, applied) = first_superstep(&records, Declaration::default()).unwrap();
+        assert_eq!((waves, applied.cutoff), (vec![4, 1], 8));
     }
 
     /// For each superstep over a graph of `edges`, its cutoff and whether it is a full run. The log gets each group of

@@ -49,6 +49,7 @@ use self::preview::Preview;
 pub use self::requests::LeaderRequests;
 pub(crate) use self::restart::SavedSequencer;
 use self::scheduler::Scheduler;
+pub(crate) use self::sequencer::AdmittedChunk;
 pub use self::sequencer::Sequencer;
 use self::shared_cutoffs::SharedCutoffs;
 use crate::checkpoint::Inventory;

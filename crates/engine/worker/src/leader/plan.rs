@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BulkChunk, Position, Superstep, Time};
+use tidewater_model::{Position, Superstep, Time};
 use tidewater_protocol::results::{PinId, StreamTime};
 use tidewater_protocol::sources::SourceFigures;
 use tidewater_protocol::term::Amendment;
@@ -18,10 +18,8 @@ pub(crate) struct Wave {
     pub purpose: Purpose,
     /// Whether this superstep computes everything from scratch, as it must after a recovery and had better after an import.
     pub is_full_run: bool,
-    /// By rank, the chunk that each worker is to read.
+    /// They are dealt out to the workers in turn. Each reads its own a few at a time, so there may be any number.
     pub chunks: Vec<AdmittedChunk>,
-    /// Likewise those that the next few waves will probably have, one wave after another, for fetching ahead.
-    pub next_chunks: Vec<BulkChunk>,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,
     /// Comes with the last wave.

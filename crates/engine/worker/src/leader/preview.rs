@@ -14,7 +14,7 @@ use tidewater_protocol::epoch::Epoch;
 
 use super::import_wait::ImportWait;
 use super::plan::{Purpose, Wave};
-use super::read_ahead::{Logged, ReadAhead, first_chunks};
+use super::read_ahead::{Logged, ReadAhead};
 use super::sequencer::{Horizon, Sequencer};
 
 /// The first reading of an import.
@@ -106,24 +106,16 @@ impl Preview {
         }
     }
 
-    /// The next wave of what was gathered, with up to one bulk chunk for each worker, or else the wave that ends the
-    /// preview.
+    /// The next wave of what was gathered, or else the wave that ends the preview.
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Wave {
         let (homes, settings) = (self.epoch.homes(), &self.epoch.settings);
-        let wave = |purpose, chunks, next_chunks| Wave {
-            purpose,
-            is_full_run: true,
-            chunks,
-            next_chunks,
-            times: 0..0,
-            plan: None,
-        };
+        let wave = |purpose, chunks| Wave { purpose, is_full_run: true, chunks, times: 0..0, plan: None };
         let mut chunks = Vec::new();
         if self.backlog.is_empty() {
             let is_worth_placing = self.wait.rows() >= settings.limits.placed_rows_min;
-            return wave(Purpose::EndPreview { is_worth_placing }, chunks, Vec::new());
+            return wave(Purpose::EndPreview { is_worth_placing }, chunks);
         }
-        while let Some(mut logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.worker_count()) {
+        while let Some(mut logged) = self.backlog.pop_front() {
             self.sequencer.enter(&mut logged, settings);
             if let Some(import) = self.sequencer.import_of(&logged.record) {
                 let rows = self.sequencer.count_effective(&logged.record, settings.window);
@@ -139,7 +131,7 @@ impl Preview {
             });
             chunks.extend(chunk.map(|chunk| chunk.within(horizon)));
         }
-        wave(Purpose::Preview, chunks, first_chunks(&self.backlog, homes.worker_count()))
+        wave(Purpose::Preview, chunks)
     }
 }
 
@@ -187,7 +179,6 @@ mod tests {
                 let mut updates = SendBuffers::default();
                 preview.gather().await;
                 let wave = preview.wave(&mut updates);
-                assert!(wave.chunks.len() <= 2);
                 if let Purpose::EndPreview { is_worth_placing } = wave.purpose {
                     let seconds = (host.runtime.now() - began).as_secs();
                     return Outcome { position: preview.position(), is_worth_placing, seconds, waves };

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use tidewater_host::{Entry, Host, Log, LogError, LogReader, Task, Watched};
 use tidewater_model::hash::checksum;
-use tidewater_model::{Attributed, BulkChunk, Dating, Omission, Position, Record, Update};
+use tidewater_model::{Attributed, Dating, Omission, Position, Record, Update};
 use tidewater_protocol::control::{ControlState, Skips};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 
 use super::sequencer::Sequencer;
-use crate::limits::chunks::WAVES_AHEAD;
 use crate::limits::leader_read_ahead::RECORD_ID_LIMIT;
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
@@ -104,15 +103,6 @@ impl ReadAhead {
     }
 }
 
-/// The chunks that so many workers will probably read in the next few waves.
-pub(super) fn first_chunks(backlog: &VecDeque<Logged>, workers: usize) -> Vec<BulkChunk> {
-    let chunks = backlog.iter().filter_map(|logged| match &logged.record {
-        Record::Bulk(chunk) => Some(chunk.without_sketch()),
-        _ => None,
-    });
-    chunks.take(WAVES_AHEAD * workers).collect()
-}
-
 /// About what a decoded record takes. Names and runs of ids take a few times what they do in the log.
 fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
     let contents = match record {
@@ -122,7 +112,7 @@ fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
             size_of_val(&*batch.updates) + batch.fields.heap_bytes() + names.sum::<usize>() + note
         }
         // Either may have been logged with a piece of a chunk, which is not kept.
-        Record::Bulk(chunk) => 8 * (chunk.source.as_str().len() + chunk.sketch.len()),
+        Record::Bulk(chunk) => 8 * chunk.source.as_str().len() + 32 * chunk.slices.len(),
         Record::Advance(_) => 0,
         _ => 8 * logged_bytes,
     };
@@ -207,7 +197,11 @@ async fn fill(
                 unwanted(position - 1, &entry),
             ));
         }
-        let Attributed { record, token, yields_to_feeds, dating } = decoder.decode(&entry)?;
+        let Attributed { mut record, token, yields_to_feeds, dating } = decoder.decode(&entry)?;
+        if let Record::Bulk(chunk) = &mut record {
+            // Only gateways read this. Without it, a whole import's records fit in one wave.
+            chunk.sketch = Vec::new();
+        }
         let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
         let record_id = RecordId::new(position, &entry.payload);
         seen = if record.updates() > 0 { Stretch::of(record_id) } else { seen.and(record_id) };

@@ -3,6 +3,7 @@
 //! It knows no program. What it leaves for those is each lane's [`Changes`].
 
 mod activities;
+mod bulk;
 mod changes;
 mod commit;
 mod editor;

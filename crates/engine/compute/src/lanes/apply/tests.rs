@@ -1,6 +1,6 @@
 //! Random histories on both cores' shards at once. The paged one is the specification.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tidewater_graph::Graph;
@@ -231,9 +231,21 @@ async fn run(mut peers: Peers, mut history: History) -> Result<(), EpochError> {
             paged.regard_all_as_created();
         }
         for _ in 0..history.dice.pick(&[1, 1, 1, 3]) {
-            let wave = history.wave();
-            let (inbox, rows) = wave.send(&mut peers).await?;
-            shard.apply(&mut peers, inbox, rows, wave.times.clone()).await?;
+            let mut wave = history.wave();
+            if let Some(rows) = wave.rows.as_mut().filter(|_| shard.is_everything()) {
+                rows.sort_by_key(|(row, _)| (row.src % 3, row.dst % 3));
+                let (inbox, rows) = wave.send(&mut peers).await?;
+                shard.apply(&mut peers, inbox, None, wave.times.clone()).await?;
+                let rows = Vec::from_iter(rows.unwrap().iter());
+                let chunks = rows.chunks(1 + rows.len() / (1 + 3 * peers.rank() % 7));
+                let mut chunks = VecDeque::from_iter(chunks.map(|rows| rows.iter().copied().collect::<Inserts>()));
+                shard.import(&mut peers, &mut chunks, |_| {}).await?;
+                // The paged shard would make slots for these, and drop them at its commit.
+                wave.rows.iter_mut().for_each(|rows| rows.retain(|(row, _)| shard.store().clock().counts(*row)));
+            } else {
+                let (inbox, rows) = wave.send(&mut peers).await?;
+                shard.apply(&mut peers, inbox, rows, wave.times.clone()).await?;
+            }
             let (inbox, rows) = wave.send(&mut peers).await?;
             paged.apply(&mut peers, inbox, rows, wave.times).await?;
             if history.dice.below(2) == 0 {
