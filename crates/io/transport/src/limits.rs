@@ -37,6 +37,12 @@ pub const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(8);
 /// How often the I/O thread reads the sockets of a computing thread that is busy.
 #[cfg(target_os = "linux")]
 pub const BUSY_READ_INTERVAL: Duration = Duration::from_millis(250);
+/// It reads them this often instead for so long after a frame that a socket could not have held, so that an import's
+/// messages keep coming while the lanes work.
+#[cfg(target_os = "linux")]
+pub const BULK_READ_INTERVAL: Duration = Duration::from_millis(4);
+#[cfg(target_os = "linux")]
+pub const BULK_READ_TIME: Duration = Duration::from_secs(2);
 /// A connection that has been quiet for this long is probed.
 pub const QUIET_TIME: Duration = Duration::from_secs(20);
 /// The time between those probes.

@@ -21,12 +21,14 @@ pub struct Inlet {
     payload: Vec<u8>,
     ring: Option<Consumer>,
     lease: Lease,
+    /// Whether a long frame has begun since this was last taken.
+    pub has_bulk: bool,
 }
 
 impl Inlet {
     pub fn new(peer: SocketAddr, stream: PolledStream, ring: Option<Consumer>, lease: Lease) -> Self {
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        Self { peer, socket, header: Vec::new(), payload: Vec::new(), ring, lease }
+        Self { peer, socket, header: Vec::new(), payload: Vec::new(), ring, lease, has_bulk: false }
     }
 
     #[cfg(test)]
@@ -61,6 +63,7 @@ impl Inlet {
     fn read_message(&mut self) -> Result<Bytes, Failure> {
         read_up_to(&mut self.socket, &mut self.header, HEADER_BYTES)?;
         let (length, _) = Frame::parse_header(&self.header, FRAME_BYTES)?;
+        self.has_bulk |= length > UNPROVEN_BYTES;
         read_up_to(&mut self.socket, &mut self.payload, length.min(UNPROVEN_BYTES))?;
         read_up_to(&mut self.socket, &mut self.payload, length)?;
         self.header.clear();

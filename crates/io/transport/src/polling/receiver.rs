@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
@@ -23,7 +24,7 @@ use super::offer::send_files;
 use super::ring::Consumer;
 use crate::connection::{Offer, PolledStream};
 use crate::error::{Failure, Reporter};
-use crate::limits::BUSY_READ_INTERVAL;
+use crate::limits::{BULK_READ_INTERVAL, BULK_READ_TIME, BUSY_READ_INTERVAL};
 use crate::server::Lease;
 
 /// The doorbell's key among the events. A socket's is its descriptor.
@@ -146,8 +147,15 @@ impl Receiver {
     /// this future closes every connection.
     pub(crate) async fn read_while_busy(&self) -> Infallible {
         let _closing = Closing(self);
+        let mut bulk_until = Instant::now();
         loop {
-            tokio::time::sleep(BUSY_READ_INTERVAL).await;
+            tokio::time::sleep(if Instant::now() < bulk_until { BULK_READ_INTERVAL } else { BUSY_READ_INTERVAL }).await;
+            // The lock is taken only while the thread is reading for itself.
+            let Some(mut inlets) = self.inlets.try_lock() else { continue };
+            if inlets.values_mut().fold(false, |any, inlet| std::mem::take(&mut inlet.has_bulk) | any) {
+                bulk_until = Instant::now() + BULK_READ_TIME;
+            }
+            drop(inlets);
             if !self.is_asleep.load(SeqCst) {
                 self.drain(|_| true);
                 // The thread may have begun to wait meanwhile, for more messages than are now to come.
