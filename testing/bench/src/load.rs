@@ -63,7 +63,9 @@ async fn load_part(
             let calls: Inserts = inserts.by_ref().take(rows).collect();
             let block = match is_bulk {
                 _ if calls.edges.is_empty() => break,
-                true => Block::Chunk(BulkChunk::pack_with_fields(edges.clone(), first_row, &calls.edges, &calls.fields)),
+                true => {
+                    Block::Chunk(BulkChunk::pack_with_fields(edges.clone(), first_row, &calls.edges, &calls.fields))
+                }
                 false => Block::Batch(Batch::of_calls(edges.clone(), first_row, calls.iter())),
             };
             if sender.blocking_send(block).is_err() {

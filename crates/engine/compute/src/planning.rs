@@ -4,8 +4,10 @@
 //! A plan is only a hint. No answer depends on it, and none of it is stored.
 
 use std::ops::ControlFlow;
+use std::pin::pin;
 
 use bytemuck::{Pod, Zeroable};
+use futures::future::{maybe_done, poll_immediate};
 use itertools::Itertools;
 use tidewater_host::Lanes;
 use tidewater_model::format::take;
@@ -191,53 +193,81 @@ impl<'a, T: Send> Work<'a, T> {
         peers: &mut Peers,
         is_late: impl Fn() -> bool,
     ) -> Result<Option<T>, EpochError> {
+        let (lanes, epoch, received) = (&peers.lanes().clone(), &peers.epoch().clone(), self.received.take());
+        let (mut stop, mut ahead) = (self.run_tasks(lanes, epoch, received)?, None);
         loop {
-            let (count, inbox) = (self.tasks.len(), self.received.take());
-            let received = each_share(peers.lanes(), 0..count, |share, _| {
-                inbox.as_ref().map_or(Ok(Messages::new()), |inbox| receive(inbox, peers.epoch(), (share, count)))
-            });
-            drop(inbox);
-            let stops = each_share(peers.lanes(), self.tasks.iter_mut().zip(received), |_, (task, received)| {
-                Ok(match task.resume(received?)? {
-                    Stop::Done(result) => ControlFlow::Break(result),
-                    Stop::Exchange(mail) => ControlFlow::Continue(address(mail, peers.epoch())),
-                })
-            });
-            let (mut outbox, mut results) = (Outbox::default(), Vec::new());
-            for stop in stops {
-                match stop.map_err(|Malformed| MISFIT)? {
-                    ControlFlow::Break(result) => results.push(result),
-                    ControlFlow::Continue([bodies, lengths]) => {
-                        outbox.post(Channel::Partitioning, bodies);
-                        outbox.post(Channel::PartitioningLengths, lengths);
+            stop = match stop {
+                ControlFlow::Break(result) => return Ok(Some(result)),
+                ControlFlow::Continue((outbox, true)) => {
+                    let mut exchange = pin!(maybe_done(peers.exchange_in_bulk(outbox)));
+                    poll_immediate(&mut exchange).await;
+                    let next = self.run_tasks(lanes, epoch, ahead.take())?;
+                    (&mut exchange).await;
+                    ahead = exchange.take_output().transpose()?;
+                    next
+                }
+                ControlFlow::Continue((mut outbox, false)) => {
+                    ahead = None;
+                    outbox.add(Breaks(is_late().into()));
+                    let inbox = peers.exchange_in_bulk(outbox).await?;
+                    if inbox.sum::<Breaks>().0 > 0 {
+                        self.received = Some(inbox);
+                        return Ok(None);
                     }
+                    self.run_tasks(lanes, epoch, Some(inbox))?
+                }
+            };
+        }
+    }
+
+    /// Runs every share to its result, or to its next exchange, of which it also tells whether it [is ahead](Mail::is_ahead).
+    fn run_tasks(
+        &mut self,
+        lanes: &Lanes,
+        epoch: &Epoch,
+        inbox: Option<Inbox>,
+    ) -> Result<ControlFlow<T, (Outbox, bool)>, EpochError> {
+        let count = self.tasks.len();
+        let stops = each_share(lanes, &mut self.tasks, |share, task| {
+            let received = inbox.as_ref().map_or(Ok(Messages::new()), |inbox| receive(inbox, epoch, (share, count)));
+            Ok(match task.resume(received?)? {
+                Stop::Done(result) => ControlFlow::Break(result),
+                Stop::Exchange(mail) => ControlFlow::Continue((mail.is_ahead, address(mail, epoch))),
+            })
+        });
+        let (mut outbox, mut results, mut is_any_ahead) = (Outbox::default(), Vec::new(), false);
+        for stop in stops {
+            match stop.map_err(|Malformed| MISFIT)? {
+                ControlFlow::Break(result) => results.push(result),
+                ControlFlow::Continue((is_ahead, [bodies, lengths])) => {
+                    outbox.post(Channel::Partitioning, bodies);
+                    outbox.post(Channel::PartitioningLengths, lengths);
+                    is_any_ahead |= is_ahead;
                 }
             }
-            match results.len() {
-                0 => {}
-                done if done == count => return Ok(results.into_iter().reduce(self.join)),
-                _ => return Err(MISFIT),
-            }
-            outbox.add(Breaks(is_late().into()));
-            if self.received.insert(peers.exchange_in_bulk(outbox).await?).sum::<Breaks>().0 > 0 {
-                return Ok(None);
-            }
+        }
+        match results.len() {
+            0 => Ok(ControlFlow::Continue((outbox, is_any_ahead))),
+            done if done == count => results.into_iter().reduce(self.join).map(ControlFlow::Break).ok_or(MISFIT),
+            _ => Err(MISFIT),
         }
     }
 }
 
 /// One share's messages for each worker, end to end, and their lengths unless there is one share.
-fn address(Mail { messages, item_bytes }: Mail, epoch: &Epoch) -> [SendBuffers; 2] {
+fn address(Mail { messages, item_bytes, .. }: Mail, epoch: &Epoch) -> [SendBuffers; 2] {
     let (mut bodies, mut lengths) = (SendBuffers::default().with_item_bytes(item_bytes), SendBuffers::default());
     // The partitioner numbers the workers by their positions.
     let (ranks, has_shares) = (Vec::from_iter(epoch.ranks()), messages.len() > epoch.members.len());
+    for (first, &rank) in ranks.iter().enumerate().filter(|_| has_shares) {
+        bodies.to(rank).reserve_exact(messages[first..].iter().step_by(ranks.len()).map(Vec::len).sum());
+    }
     for (&rank, message) in ranks.iter().cycle().zip(messages) {
         if has_shares {
             lengths.write(rank, &message.len());
-        }
-        match bodies.to(rank) {
-            body if body.is_empty() => *body = message,
-            body => body.extend_from_slice(&message),
+            bodies.to(rank).extend_from_slice(&message);
+        } else {
+            *bodies.to(rank) = message;
         }
     }
     [bodies, lengths]

@@ -76,13 +76,16 @@ fn main() -> Result<()> {
 /// Runs every worker's task to its end.
 fn run<T>(mut tasks: Vec<Task<'_, T>>, traffic: &mut Traffic) -> Result<Vec<T>> {
     let mut inboxes = vec![Messages::new(); tasks.len()];
-    let mut results = Vec::new();
+    let (mut results, mut before, mut is_ahead) = (Vec::new(), Vec::new(), false);
     while results.is_empty() {
-        let received = std::mem::replace(&mut inboxes, vec![Messages::new(); tasks.len()]);
+        let latest = std::mem::replace(&mut inboxes, vec![Messages::new(); tasks.len()]);
+        let earlier = std::mem::replace(&mut before, latest.clone());
+        let received = if is_ahead { earlier } else { latest };
         for (from, (task, received)) in tasks.iter_mut().zip(received).enumerate() {
             match task.resume(received)? {
                 Stop::Done(result) => results.push(result),
-                Stop::Exchange(Mail { messages, .. }) => {
+                Stop::Exchange(Mail { messages, is_ahead: is_next_ahead, .. }) => {
+                    is_ahead = is_next_ahead;
                     traffic.bytes += messages.iter().map(Vec::len).sum::<usize>() - messages[from].len();
                     inboxes.iter_mut().zip(messages).for_each(|(inbox, message)| inbox.push(message));
                 }

@@ -230,7 +230,8 @@ impl Fetch {
         sequence: impl Fn(Inserts) -> Inserts,
     ) -> Result<Unpacked, EpochError> {
         let key = chunk.key(cluster);
-        let unpack = |object: &Bytes| chunk.unpack(object).map(|rows| Unpacked { rows: sequence(rows), object: object.clone() });
+        let unpack =
+            |object: &Bytes| chunk.unpack(object).map(|rows| Unpacked { rows: sequence(rows), object: object.clone() });
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
         let mut answer = match self.outcome.await {
             Ok(Fetched::Rows(unpacked)) => return Ok(unpacked),

@@ -35,7 +35,8 @@ pub use self::mailbox::Mailbox;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
 use self::messages::{Message, edit_each};
 use crate::limits::exchange::{
-    BULK_INSTALMENTS, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
+    BULK_INSTALMENTS, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX,
+    UNANSWERED_PROBES_MAX,
 };
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.

@@ -27,6 +27,11 @@ impl Batching {
         }
     }
 
+    /// Batches that do not depend on each other share an exchange, up to about so many arcs.
+    pub(super) fn arcs_at_once(self) -> usize {
+        1 << self.stripe_bits()
+    }
+
     /// The batches of a worker that has so many nodes.
     pub(super) fn count(self, nodes: usize) -> usize {
         nodes.div_ceil(1 << self.stripe_bits()) * INTERLEAVED_BATCHES

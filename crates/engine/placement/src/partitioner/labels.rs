@@ -2,15 +2,22 @@
 //!
 //! A label is a node's number, and that node's home keeps its load. A node takes a label only if the home grants it,
 //! so the limit holds although all workers choose at once. Loads do not travel with labels. A load matters to a choice
-//! only if it is a fair share of the whole graph, and everyone is told those few after each round.
+//! only if it is a fair share of the whole graph, and everyone is told of those few as they change.
+//!
+//! An exchange among many machines takes as long as the slowest one's pause, so a batch's turn has only one. A node takes
+//! its new label at once. Its request rides the next turn's exchange and the reply the one after, and if that is a refusal
+//! the node goes back. In a large import's plan each turn's labels are also sent a turn early, so that the links and the
+//! processors work at the same time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytemuck::Pod;
 use fixedbitset::FixedBitSet;
 use tidewater_model::hash::{Map, mix};
 
-use super::level::{Level, Rating};
-use super::link::{Link, Malformed, Messages, Node, items};
+use super::arcs::Batching;
+use super::level::{Level, Rating, apply_changes};
+use super::link::{Link, Mail, Malformed, Messages, Node, Readers, items, join, reply, split};
 
 /// Everyone knows the load of a cluster that has one part in this many of the graph's.
 const HEAVY_RARITY: u64 = 4_096;
@@ -21,6 +28,8 @@ const PARTS_PER_RESOLUTION: f64 = 14.0;
 const CONVERGED_RARITY: u64 = 500;
 /// Clustering may end for want of progress once a round moves fewer than one node in this many.
 const STUCK_RARITY: u64 = 25;
+/// Labels that are a turn old take a few more rounds to converge, and cost more parts than this a hundredth of their cut.
+const LAGGING_PARTS_MAX: usize = 32;
 /// Stands for the label of a node that is too heavy to share one, so that its neighbours do not ask in vain.
 const ALONE: Node = Node::MAX;
 
@@ -68,11 +77,24 @@ pub(super) struct Labels {
 /// A node's wish for another label.
 struct Move {
     slot: usize,
+    from: Node,
     to: Node,
     gain_per_load: f64,
     /// Beyond this load the label would be no better than the node's own. Many choose it at once by an old figure, and
     /// without this they would all rush in, and out again in the next round.
     others_load_max: u32,
+}
+
+/// What a worker has for the next exchange, besides labels, and what it is waiting to hear.
+#[derive(Default)]
+struct Pending {
+    /// The moves of the last turn, which have yet to be asked for, and those of the turns before, each with their batch.
+    unasked: (usize, Vec<Move>),
+    unanswered: VecDeque<(usize, Vec<Move>)>,
+    /// To the others' requests.
+    replies: Messages,
+    /// The old labels of the moves that have been granted, with the loads.
+    left: Vec<(Node, u32)>,
 }
 
 /// The cluster of each node here. No cluster of several nodes has more than `load_max`, of the graph's `total`.
@@ -122,16 +144,43 @@ struct Propagation<'a> {
     narrow_labels: Option<Vec<u8>>,
     /// The nodes that took another label at their last turn. Every batch has had one turn since, and so hears of it once.
     changed: FixedBitSet,
+    /// By batch, those that have gone back since their last turn, and so count as changed until the turn after their next.
+    refused: Vec<Vec<usize>>,
+    /// How many moves have been granted to nodes here since that was last told.
+    moved: u64,
     /// By slot, the load of each label whose home is here.
     homed_loads: Vec<u32>,
     /// The loads that everyone knows, as last heard. Any other counts as nothing.
     heavy_loads: Map<Node, u32>,
+    heavy_load_min: u64,
+    /// The labels here that are or were that heavy, and whose loads have changed since they were told.
+    untold: Vec<u32>,
 }
 
 impl<'a> Propagation<'a> {
     fn new(level: &'a Level, goal: Goal, load_max: u64, labels: Vec<Node>, homed_loads: Vec<u32>) -> Self {
-        let changed = FixedBitSet::with_capacity(labels.len());
-        Self { level, goal, load_max, labels, narrow_labels: None, changed, homed_loads, heavy_loads: Map::default() }
+        let (changed, refused) = (FixedBitSet::with_capacity(labels.len()), vec![Vec::new(); level.batch_count()]);
+        let heavy_load_min = match goal {
+            Goal::Clusters { total, .. } if total / HEAVY_RARITY < load_max => total / HEAVY_RARITY + 1,
+            Goal::Clusters { .. } => u64::MAX,
+            Goal::Parts => 0,
+        };
+        let heavy = homed_loads.iter().zip(0..).filter(|&(&load, _)| u64::from(load) >= heavy_load_min);
+        let untold = heavy.map(|(_, slot)| slot).collect();
+        Self {
+            level,
+            goal,
+            load_max,
+            labels,
+            narrow_labels: None,
+            changed,
+            refused,
+            moved: 0,
+            homed_loads,
+            heavy_loads: Map::default(),
+            heavy_load_min,
+            untold,
+        }
     }
 
     /// In each round, gives every node one chance to take a better label that has room for it, until few do.
@@ -139,83 +188,149 @@ impl<'a> Propagation<'a> {
         if self.goal == Goal::Parts && link.numbering.parts <= 1 << u8::BITS {
             self.narrow_labels = Some(self.labels.iter().map(|&part| part as u8).collect());
         }
-        let nodes = link.sum(self.labels.len() as u64).await;
-        let mut cut_weight = 0;
-        let mut moved_before = nodes;
-        let mut heard = vec![None; self.level.batch_count()];
-        for round in 0..rounds_max {
-            self.share_heavy_loads(link).await;
-            let mut left = Vec::new();
-            cut_weight = 0;
-            for (batch, heard) in heard.iter_mut().enumerate() {
-                let moves = self.choose(link, batch, round, heard, &mut cut_weight).await?;
+        let (nodes, batches) = (self.level.nodes(), self.level.batch_count().max(1));
+        let is_import = matches!(self.level.batching(), Batching::Large);
+        let lag = usize::from(is_import && self.level.is_large() && link.numbering.parts <= LAGGING_PARTS_MAX);
+        let mut pending = Pending { replies: link.blank(), ..Pending::default() };
+        let (mut heard, mut cut_weight, mut moved_before) = (vec![Messages::new(); batches], 0, nodes);
+        let mut turns = rounds_max as usize * self.level.batch_count();
+        let mut step = 0;
+        // The last moves are answered so many exchanges after their turn.
+        while step < turns + lag + 2 * (1 + lag) {
+            let (batch, changed) = (step % batches, (step >= batches).then_some(&self.changed));
+            let news = match &self.narrow_labels {
+                _ if step >= turns => link.blank(),
+                Some(labels) => self.level.news(batch, labels, changed),
+                None => self.level.news(batch, &self.labels, changed),
+            };
+            let messages = join(self.sections(link, news, batch, &mut pending));
+            let received = link.pass(Mail { messages, item_bytes: 0, is_ahead: lag > 0 }).await;
+            step += 1;
+            let Some(turn) = step.checked_sub(1 + lag) else { continue };
+            let [news, requests, replies, left, heavy, moved] = split(received, 6)?.try_into().or(Err(Malformed))?;
+            self.settle(link, [requests, replies, left, heavy], lag, &mut pending)?;
+            let (round, batch) = ((turn / batches) as u64, turn % batches);
+            if batch == 0 && round > 0 && turn < turns {
+                let moved = all(&moved).fold(0, u64::saturating_add);
+                // Some nodes go back and forth for ever, as when two that choose at once take each other's labels.
+                let is_stuck =
+                    self.goal != Goal::Parts && moved <= nodes / STUCK_RARITY && 10 * moved > 9 * moved_before;
+                match is_stuck || moved <= nodes / CONVERGED_RARITY {
+                    true => turns = turn,
+                    false => (moved_before, cut_weight) = (moved, 0),
+                }
+            }
+            if turn < turns {
+                let heard = (&mut heard[batch], news);
+                let moves = match self.narrow_labels {
+                    Some(_) => self.choose::<u8>(link, (round, batch), heard, &mut cut_weight)?,
+                    None => self.choose::<Node>(link, (round, batch), heard, &mut cut_weight)?,
+                };
                 self.level.slots(batch).for_each(|slot| self.changed.remove(slot));
-                self.request(link, moves, &mut left).await?;
-            }
-            let moved = link.sum(left.len() as u64).await;
-            // Some nodes go back and forth for ever, as when two that choose at once take each other's labels.
-            let is_stuck = self.goal != Goal::Parts && moved <= nodes / STUCK_RARITY && 10 * moved > 9 * moved_before;
-            moved_before = moved;
-            if is_stuck || moved <= nodes / CONVERGED_RARITY || round + 1 == rounds_max {
-                break;
-            }
-            // Those who leave make room only for the next round.
-            for [slot, load] in link.tell(left.into_iter()).await.iter().flat_map(|message| items::<[u32; 2]>(message))
-            {
-                let homed = self.homed_loads.get_mut(slot as usize).ok_or(Malformed)?;
-                *homed = homed.saturating_sub(load);
+                self.refused[batch].drain(..).for_each(|slot| self.changed.insert(slot));
+                moves.iter().for_each(|wish| self.set_label(wish.slot, wish.to));
+                pending.unasked = (batch, moves);
             }
         }
         Ok(Labels { labels: self.labels, cut_weight })
     }
 
-    async fn share_heavy_loads(&mut self, link: &Link) {
-        let load_min = match self.goal {
-            Goal::Clusters { total, .. } if total / HEAVY_RARITY < self.load_max => total / HEAVY_RARITY + 1,
-            Goal::Clusters { .. } => return,
-            Goal::Parts => 0,
-        };
-        let heavy = self.homed_loads.iter().zip(0..).filter(|&(&load, _)| u64::from(load) >= load_min);
-        let heavy = Vec::from_iter(heavy.filter_map(|(&load, slot)| Some([link.numbering.node(slot)?, load])));
-        self.heavy_loads = link.gather(&heavy).await.into_iter().map(|[label, load]| (label, load)).collect();
+    /// What one exchange carries beside the `news` for a batch. With a round's first go the nodes that have moved since the
+    /// last, and the loads of parts, by which an overfull one sheds its excess in the course of a round.
+    fn sections(&mut self, link: &Link, news: Messages, batch: usize, pending: &mut Pending) -> Vec<Messages> {
+        let loads = self.level.loads();
+        let requests = pending.unasked.1.iter().map(|wish| (wish.to, [loads[wish.slot], wish.others_load_max]));
+        let (requests, left) = (link.address(requests), link.address(pending.left.drain(..)));
+        pending.unanswered.push_back(std::mem::take(&mut pending.unasked));
+        let heavy = if batch == 0 || self.goal != Goal::Parts { self.take_untold(link) } else { Vec::new() };
+        let moved = Vec::from_iter((batch == 0).then(|| std::mem::take(&mut self.moved)));
+        let replies = std::mem::replace(&mut pending.replies, link.blank());
+        vec![news, requests, replies, left, link.to_all(&heavy), link.to_all(&moved)]
     }
 
-    /// Asks the labels' homes for the moves, and makes those that are granted. Adds each old label to `left`, with the load.
-    async fn request(&mut self, link: &Link, moves: Vec<Move>, left: &mut Vec<(Node, u32)>) -> Result<(), Malformed> {
-        let loads = self.level.loads();
-        let requests = Vec::from_iter(moves.iter().map(|wish| (wish.to, [loads[wish.slot], wish.others_load_max])));
-        // The reply is the label's new load, or 0 for a refusal.
-        let grant = |label: usize, [load, others_load_max]: [u32; 2]| {
-            let homed = self.homed_loads.get_mut(label)?;
-            if *homed > others_load_max || u64::from(*homed) + u64::from(load) > self.load_max {
-                return Some(0);
-            }
-            *homed = homed.saturating_add(load);
-            Some(*homed)
-        };
-        let replies: Vec<u32> = link.ask(requests.iter().copied(), grant).await?;
-        for (Move { slot, to, .. }, load) in moves.into_iter().zip(replies).filter(|&(_, load)| load > 0) {
-            left.push((std::mem::replace(&mut self.labels[slot], to), loads[slot]));
-            self.changed.insert(slot);
-            if let Some(narrow) = &mut self.narrow_labels {
-                narrow[slot] = to as u8;
-            }
-            if let Some(known) = self.heavy_loads.get_mut(&to) {
-                *known = load;
+    /// Takes the moves of earlier turns a step further.
+    fn settle(
+        &mut self,
+        link: &Link,
+        [requests, replies, left, heavy]: [Messages; 4],
+        lag: usize,
+        pending: &mut Pending,
+    ) -> Result<(), Malformed> {
+        for [slot, load] in all::<[u32; 2]>(&left) {
+            let homed = *self.homed_loads.get(slot as usize).ok_or(Malformed)?;
+            self.set_homed_load(slot as usize, homed.saturating_sub(load));
+        }
+        pending.replies = reply(requests, |label, request| self.grant(label, request))?;
+        for [label, load] in all::<[u32; 2]>(&heavy) {
+            match u64::from(load) >= self.heavy_load_min {
+                true => self.heavy_loads.insert(label, load),
+                false => self.heavy_loads.remove(&label),
+            };
+        }
+        let is_due = pending.unanswered.len() == 2 * (1 + lag);
+        let (batch, moves) = pending.unanswered.pop_front_if(|_| is_due).unwrap_or_default();
+        let mut replies = Readers::new(&replies);
+        for Move { slot, from, to, .. } in moves {
+            match replies.next::<u32>(link.numbering.locate(to).0)? {
+                0 => {
+                    self.set_label(slot, from);
+                    self.refused[batch].push(slot);
+                }
+                load => {
+                    self.moved += 1;
+                    pending.left.push((from, self.level.loads()[slot]));
+                    self.heavy_loads.entry(to).and_modify(|known| *known = load);
+                }
             }
         }
         Ok(())
     }
 
+    /// The label's new load, or 0 for a refusal.
+    fn grant(&mut self, label: usize, [load, others_load_max]: [u32; 2]) -> Option<u32> {
+        let homed = *self.homed_loads.get(label)?;
+        if homed > others_load_max || u64::from(homed) + u64::from(load) > self.load_max {
+            return Some(0);
+        }
+        self.set_homed_load(label, homed.saturating_add(load));
+        Some(self.homed_loads[label])
+    }
+
+    #[inline]
+    fn set_homed_load(&mut self, label: usize, load: u32) {
+        if u64::from(std::mem::replace(&mut self.homed_loads[label], load).max(load)) >= self.heavy_load_min {
+            self.untold.push(label as u32);
+        }
+    }
+
+    #[inline]
+    fn set_label(&mut self, slot: usize, label: Node) {
+        self.labels[slot] = label;
+        self.changed.insert(slot);
+        if let Some(narrow) = &mut self.narrow_labels {
+            narrow[slot] = label as u8;
+        }
+    }
+
+    fn take_untold(&mut self, link: &Link) -> Vec<[u32; 2]> {
+        self.untold.sort_unstable();
+        self.untold.dedup();
+        let with_load = |slot| Some([link.numbering.node(slot)?, self.homed_loads[slot as usize]]);
+        self.untold.drain(..).filter_map(with_load).collect()
+    }
+
     /// The moves that one batch's nodes want, best first. An overfull part also gives up what costs least to lose.
-    async fn choose(
+    fn choose<Label: Pod + Into<Node>>(
         &self,
         link: &Link,
-        batch: usize,
-        round: u64,
-        heard: &mut Option<Messages>,
+        (round, batch): (u64, usize),
+        (heard, news): (&mut Messages, Messages),
         cut_weight: &mut u64,
     ) -> Result<Vec<Move>, Malformed> {
+        match round {
+            0 => *heard = news,
+            _ => heard.iter_mut().zip(news).try_for_each(|(old, news)| apply_changes::<Label>(old, &news))?,
+        }
         let Self { level, goal, load_max, .. } = *self;
         let seed = mix(round << 32 | link.numbering.rank as u64);
         let load_of = |label: Node| self.heavy_loads.get(&label).copied().unwrap_or(0);
@@ -253,13 +368,10 @@ impl<'a> Propagation<'a> {
             if let Some(to) = to {
                 let gain_per_load = (best.0 - staying) / f64::from(load);
                 let others_load_max = load_of(to).saturating_add(goal.tolerated_growth(gain_per_load));
-                moves.push(Move { slot, to, gain_per_load, others_load_max });
+                moves.push(Move { slot, from: own, to, gain_per_load, others_load_max });
             }
         };
-        match &self.narrow_labels {
-            Some(labels) => level.rate_again(link, batch, (labels, &self.changed), heard, consider).await?,
-            None => level.rate_again(link, batch, (&self.labels, &self.changed), heard, consider).await?,
-        }
+        level.rate::<Label>(batch, heard, consider)?;
         if goal == Goal::Parts {
             moves.sort_by(|one, other| other.gain_per_load.total_cmp(&one.gain_per_load));
             moves.retain(|wish| {
@@ -271,4 +383,8 @@ impl<'a> Propagation<'a> {
         }
         Ok(moves)
     }
+}
+
+fn all<T: Pod>(messages: &Messages) -> impl Iterator<Item = T> {
+    messages.iter().flat_map(|message| items(message))
 }

@@ -5,12 +5,17 @@
 //! sends bare labels in that order, and an arc need only say whose message to read next. While labels are being
 //! propagated, those messages are kept, and peers send only what has changed in them.
 
+use std::ops::Range;
+
 use bytemuck::Pod;
 use fixedbitset::FixedBitSet;
 
-use super::arcs::{Arcs, Batching, Weights};
+use super::arcs::{Arc, Arcs, Batching, Weights};
 use super::link::{Link, Malformed, Messages, Node, Readers, items, read, write};
 use crate::Slot;
+
+/// Room for the short sections that may follow the labels in a message.
+const SPARE_BYTES: usize = 256;
 
 /// The edges from one node to those that have one label.
 #[derive(Clone, Copy)]
@@ -24,9 +29,12 @@ pub(super) struct Level {
     /// By slot.
     loads: Vec<u32>,
     degrees: Vec<u32>,
+    nodes: u64,
     /// Every worker has the same number of these.
     batches: Vec<Batch>,
     batching: Batching,
+    /// How many batches share an exchange, where none depends on another.
+    batches_at_once: usize,
 }
 
 /// The arcs of the nodes that take their turn together.
@@ -52,34 +60,64 @@ impl Level {
     }
 
     async fn new(link: &Link, loads: Vec<u32>, mut arcs: Arcs) -> Result<Self, Malformed> {
-        let nodes_max = link.gather(&[loads.len() as Slot]).await.into_iter().max().unwrap_or(0);
-        let mut level = Self { degrees: vec![0; loads.len()], loads, batches: Vec::new(), batching: arcs.batching() };
-        for batch in 0..level.batching.count(nodes_max as usize) {
-            let arcs = arcs.take(batch);
-            let slots = Vec::from_iter(level.slots(batch));
-            let mut homes = Vec::with_capacity(arcs.len());
-            let mut messages = link.blank();
-            for arc in &arcs {
-                let (home, slot) = link.numbering.locate(arc.other());
-                write(&mut messages[home], slot);
-                homes.push(home as u16);
-                level.degrees[*slots.get(arc.position()).ok_or(Malformed)?] += 1;
+        let sizes = link.gather(&[[loads.len() as u64, arcs.len() as u64]]).await;
+        let [nodes_max, arcs_max] = [0, 1].map(|kind| sizes.iter().map(|size| size[kind] as usize).max().unwrap_or(0));
+        let (batching, degrees) = (arcs.batching(), vec![0; loads.len()]);
+        let count = batching.count(nodes_max);
+        let batches_at_once = (batching.arcs_at_once() * count / arcs_max.max(1)).clamp(1, count.max(1));
+        let nodes = sizes.iter().map(|size| size[0]).fold(0, u64::saturating_add);
+        let mut level = Self { degrees, loads, nodes, batches: Vec::new(), batching, batches_at_once };
+        for batches in level.groups(count) {
+            let sections = batches.clone().map(|batch| level.add_batch(link, arcs.take(batch)));
+            let sections = sections.collect::<Result<_, _>>()?;
+            for (batch, received) in batches.zip(link.exchange_together(sections).await?) {
+                let wanted: Vec<Vec<Slot>> = received.iter().map(|message| items(message).collect()).collect();
+                if wanted.iter().flatten().any(|&slot| slot as usize >= level.loads.len()) {
+                    return Err(Malformed);
+                }
+                level.batches[batch].wanted = wanted;
             }
-            let weights = arcs.iter().map(|arc| arc.weight()).collect();
-            drop(arcs);
-            let received = link.exchange(messages).await;
-            let wanted: Vec<Vec<Slot>> = received.iter().map(|message| items(message).collect()).collect();
-            if wanted.iter().flatten().any(|&slot| slot as usize >= level.loads.len()) {
-                return Err(Malformed);
-            }
-            level.batches.push(Batch { homes, weights, wanted });
         }
         Ok(level)
+    }
+
+    /// Returns which of each worker's nodes it will want to hear of.
+    fn add_batch(&mut self, link: &Link, arcs: Vec<Arc>) -> Result<Messages, Malformed> {
+        let slots = Vec::from_iter(self.slots(self.batches.len()));
+        let (mut homes, mut messages) = (Vec::with_capacity(arcs.len()), link.blank());
+        for arc in &arcs {
+            let (home, slot) = link.numbering.locate(arc.other());
+            write(&mut messages[home], slot);
+            homes.push(home as u16);
+            self.degrees[*slots.get(arc.position()).ok_or(Malformed)?] += 1;
+        }
+        self.batches.push(Batch { homes, weights: arcs.iter().map(|arc| arc.weight()).collect(), wanted: Vec::new() });
+        Ok(messages)
+    }
+
+    /// So many batches, in the runs that share an exchange.
+    fn groups(&self, count: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let length = self.batches_at_once;
+        (0..count).step_by(length).map(move |first| first..count.min(first + length))
+    }
+
+    /// How many nodes all workers have.
+    pub(super) fn nodes(&self) -> u64 {
+        self.nodes
     }
 
     /// By slot.
     pub(super) fn loads(&self) -> &[u32] {
         &self.loads
+    }
+
+    pub(super) fn batching(&self) -> Batching {
+        self.batching
+    }
+
+    /// Whether its arcs are too many for one exchange.
+    pub(super) fn is_large(&self) -> bool {
+        self.batches_at_once < self.batches.len()
     }
 
     pub(super) fn batch_count(&self) -> usize {
@@ -91,50 +129,47 @@ impl Level {
         self.batching.slots(batch, self.loads.len())
     }
 
-    /// Shows `visit` the slot of each node of a batch that has arcs, and its edges to each of its neighbours' labels.
-    /// A label travels in whatever type it has here.
-    pub(super) async fn rate<Label: Pod + Into<Node>>(
+    /// Shows `visit` the slot of each node that has arcs, and its edges to each of its neighbours' labels.
+    pub(super) async fn rate_all(
         &self,
         link: &Link,
-        batch: usize,
-        labels: &[Label],
-        visit: impl FnMut(usize, &mut [Rating]),
+        labels: &[Node],
+        mut visit: impl FnMut(usize, &mut [Rating]),
     ) -> Result<(), Malformed> {
-        self.rate_by::<Label>(batch, &self.hear(link, batch, labels).await, visit)
+        for batches in self.groups(self.batches.len()) {
+            self.rate_group(link, batches, labels, &mut visit).await?;
+        }
+        Ok(())
     }
 
-    /// The same, given what was `heard` for this batch the last time, if anything, and the nodes here that have had
-    /// another label since.
-    pub(super) async fn rate_again<Label: Pod + Into<Node>>(
+    async fn rate_group(
         &self,
         link: &Link,
-        batch: usize,
-        (labels, changed): (&[Label], &FixedBitSet),
-        heard: &mut Option<Messages>,
-        visit: impl FnMut(usize, &mut [Rating]),
+        batches: Range<usize>,
+        labels: &[Node],
+        mut visit: impl FnMut(usize, &mut [Rating]),
     ) -> Result<(), Malformed> {
-        let heard = match heard {
-            Some(heard) => {
-                let news = self.batches[batch].wanted.iter().map(|slots| write_changes(slots, labels, changed));
-                for (old, news) in heard.iter_mut().zip(link.exchange(news.collect()).await) {
-                    apply_changes::<Label>(old, &news)?;
-                }
-                heard
+        let heard =
+            link.exchange_together(batches.clone().map(|batch| self.news(batch, labels, None)).collect()).await?;
+        batches.zip(heard).try_for_each(|(batch, heard)| self.rate::<Node>(batch, &heard, &mut visit))
+    }
+
+    /// For each worker, the label at the far end of each of its batch's arcs that lead here. A label travels in whatever
+    /// type it has. If the batch has heard before, it gets only those that have `changed` since, for [`apply_changes`].
+    pub(super) fn news<Label: Pod>(&self, batch: usize, labels: &[Label], changed: Option<&FixedBitSet>) -> Messages {
+        let news_of = |slots: &Vec<Slot>| {
+            if let Some(changed) = changed {
+                return write_changes(slots, labels, changed);
             }
-            None => heard.insert(self.hear(link, batch, labels).await),
+            let mut news = Vec::with_capacity(slots.len() * size_of::<Label>() + SPARE_BYTES);
+            slots.iter().for_each(|&slot| write(&mut news, labels[slot as usize]));
+            news
         };
-        self.rate_by::<Label>(batch, heard, visit)
+        self.batches[batch].wanted.iter().map(news_of).collect()
     }
 
-    /// From each worker, the label at the far end of each of a batch's arcs that lead there.
-    async fn hear<Label: Pod>(&self, link: &Link, batch: usize, labels: &[Label]) -> Messages {
-        let labels_of = |slots: &Vec<Slot>| {
-            bytemuck::cast_slice(&Vec::from_iter(slots.iter().map(|&slot| labels[slot as usize]))).to_vec()
-        };
-        link.exchange(self.batches[batch].wanted.iter().map(labels_of).collect()).await
-    }
-
-    fn rate_by<Label: Pod + Into<Node>>(
+    /// Shows `visit` the nodes of one batch, given the [news](Self::news) that it has heard.
+    pub(super) fn rate<Label: Pod + Into<Node>>(
         &self,
         batch: usize,
         heard: &Messages,
@@ -175,7 +210,7 @@ impl Level {
         drop((clusters, coarse_slots));
 
         let mut arcs = Arcs::new(Weights::Counts, self.batching);
-        for batch in 0..self.batches.len() {
+        for batches in self.groups(self.batches.len()) {
             // A node's arcs follow its parent's slot, and each has its weight first. A weight of 0 ends them.
             let mut messages = link.blank();
             let forward = |slot: usize, ratings: &mut [Rating]| {
@@ -190,7 +225,7 @@ impl Level {
                 }
                 write(message, 0_u8);
             };
-            self.rate(link, batch, &parents, forward).await?;
+            self.rate_group(link, batches, &parents, forward).await?;
             for message in link.exchange(messages).await {
                 let message = &mut &*message;
                 while !message.is_empty() {
@@ -220,7 +255,7 @@ fn write_changes<Label: Pod>(slots: &[Slot], labels: &[Label], changed: &FixedBi
 }
 
 /// Brings a message of bare labels up to date with what [`write_changes`] wrote.
-fn apply_changes<Label: Pod>(old: &mut [u8], mut news: &[u8]) -> Result<(), Malformed> {
+pub(super) fn apply_changes<Label: Pod>(old: &mut [u8], mut news: &[u8]) -> Result<(), Malformed> {
     for group in old.chunks_mut(u32::BITS as usize * size_of::<Label>()) {
         for position in ones(read(&mut news)?) {
             let label = group.chunks_exact_mut(size_of::<Label>()).nth(position).ok_or(Malformed)?;

@@ -38,6 +38,9 @@ pub struct Mail {
     pub messages: Messages,
     /// The size of the items in them, if those have much in common and are worth packing, or else 0.
     pub item_bytes: usize,
+    /// Whether the task is to go on while these travel. It is then given what the exchange before this one brought, if that
+    /// was ahead too.
+    pub is_ahead: bool,
 }
 
 /// Why a [`Task`] has stopped. It is the same reason on every worker.
@@ -111,7 +114,11 @@ impl Link {
 
     /// The same for items that are worth packing, as phone numbers are.
     pub(super) async fn exchange_items(&self, messages: Messages, item_bytes: usize) -> Messages {
-        *self.mail.lock() = Mail { messages, item_bytes };
+        self.pass(Mail { messages, item_bytes, is_ahead: false }).await
+    }
+
+    pub(super) async fn pass(&self, mail: Mail) -> Messages {
+        *self.mail.lock() = mail;
         let mut has_stopped = false;
         poll_fn(|_| if std::mem::replace(&mut has_stopped, true) { Poll::Ready(()) } else { Poll::Pending }).await;
         let mut received = std::mem::take(&mut self.mail.lock().messages);
@@ -119,9 +126,20 @@ impl Link {
         received
     }
 
+    /// Several exchanges in one. Every worker must give as many.
+    pub(super) async fn exchange_together(&self, sections: Vec<Messages>) -> Result<Vec<Messages>, Malformed> {
+        let count = sections.len();
+        split(self.exchange(join(sections)).await, count)
+    }
+
+    /// The same message for every worker.
+    pub(super) fn to_all<T: Pod>(&self, own: &[T]) -> Messages {
+        vec![bytemuck::cast_slice(own).to_vec(); self.numbering.workers]
+    }
+
     /// Every worker's items.
     pub(super) async fn gather<T: Pod>(&self, own: &[T]) -> Vec<T> {
-        let received = self.exchange(vec![bytemuck::cast_slice(own).to_vec(); self.numbering.workers]).await;
+        let received = self.exchange(self.to_all(own)).await;
         received.iter().flat_map(|message| items(message)).collect()
     }
 
@@ -134,31 +152,87 @@ impl Link {
     pub(super) async fn ask<Question: Pod, Reply: Pod>(
         &self,
         questions: impl Iterator<Item = (Node, Question)> + Clone,
-        mut answer: impl FnMut(usize, Question) -> Option<Reply>,
+        answer: impl FnMut(usize, Question) -> Option<Reply>,
     ) -> Result<Vec<Reply>, Malformed> {
-        let mut replies = self.blank();
-        for (asked, replies) in self.tell(questions.clone()).await.into_iter().zip(&mut replies) {
-            let asked = &mut &*asked;
-            while !asked.is_empty() {
-                let slot: Slot = read(asked)?;
-                write(replies, answer(slot as usize, read(asked)?).ok_or(Malformed)?);
-            }
-        }
-        let replies = self.exchange(replies).await;
+        let asked = self.tell(questions.clone()).await;
+        let replies = self.exchange(reply(asked, answer)?).await;
         let mut replies = Readers::new(&replies);
         questions.map(|(node, _)| replies.next(self.numbering.locate(node).0)).collect()
     }
 
     /// Takes an item to the home of each of some nodes. What comes here is pairs of a slot and an item.
     pub(super) async fn tell<T: Pod>(&self, news: impl Iterator<Item = (Node, T)>) -> Messages {
+        self.exchange(self.address(news)).await
+    }
+
+    /// The messages for that.
+    pub(super) fn address<T: Pod>(&self, news: impl Iterator<Item = (Node, T)>) -> Messages {
         let mut messages = self.blank();
         for (node, item) in news {
             let (home, slot) = self.numbering.locate(node);
             write(&mut messages[home], slot);
             write(&mut messages[home], item);
         }
-        self.exchange(messages).await
+        messages
     }
+}
+
+/// What `answer` makes of the questions that have been [addressed](Link::address) to nodes here.
+pub(super) fn reply<Question: Pod, Reply: Pod>(
+    asked: Messages,
+    mut answer: impl FnMut(usize, Question) -> Option<Reply>,
+) -> Result<Messages, Malformed> {
+    let reply_to = |asked: Vec<u8>| {
+        let (mut replies, asked) = (Vec::new(), &mut &*asked);
+        while !asked.is_empty() {
+            let slot: Slot = read(asked)?;
+            write(&mut replies, answer(slot as usize, read(asked)?).ok_or(Malformed)?);
+        }
+        Ok(replies)
+    };
+    asked.into_iter().map(reply_to).collect()
+}
+
+/// One message for each worker, from its part of each section. The first is often by far the longest, so it stays where it
+/// is. Each other is followed by its length.
+pub(super) fn join(sections: Vec<Messages>) -> Messages {
+    let mut sections = sections.into_iter();
+    let mut messages = sections.next().unwrap_or_default();
+    for (rank, message) in messages.iter_mut().enumerate() {
+        let others = sections.as_slice().iter().map(|section| &section[rank]);
+        message.reserve_exact(others.clone().map(|section| section.len() + 1 + size_of::<u32>()).sum());
+        for section in others {
+            message.extend_from_slice(section);
+            write_length(message, section.len());
+        }
+    }
+    messages
+}
+
+/// The inverse of [`join`], for so many sections.
+pub(super) fn split(messages: Messages, count: usize) -> Result<Vec<Messages>, Malformed> {
+    let mut sections = vec![messages];
+    for _ in 1..count {
+        let section = sections[0].iter_mut().map(split_last_section).collect::<Result<_, _>>()?;
+        sections.insert(1, section);
+    }
+    Ok(sections)
+}
+
+/// It is read from the end. Among many workers most sections are short, and take one byte for this.
+fn write_length(message: &mut Vec<u8>, length: usize) {
+    let short = u8::try_from(length).unwrap_or(u8::MAX);
+    if short == u8::MAX {
+        write(message, length as u32);
+    }
+    message.push(short);
+}
+
+fn split_last_section(message: &mut Vec<u8>) -> Result<Vec<u8>, Malformed> {
+    let short = message.pop().ok_or(Malformed)?;
+    let mut split_off = |length: usize| Ok(message.split_off(message.len().checked_sub(length).ok_or(Malformed)?));
+    let length = if short == u8::MAX { read::<u32>(&mut &*split_off(size_of::<u32>())?)? } else { short.into() };
+    split_off(length as usize)
 }
 
 #[inline]

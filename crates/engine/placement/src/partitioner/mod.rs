@@ -29,12 +29,17 @@ pub use self::link::{Mail, Malformed, Messages, Stop, Task};
 /// The clusters of the first level stay this small, since a single edge says little about where a vertex belongs.
 const FIRST_CLUSTER_LOAD_MAX: u64 = 400;
 const FIRST_ROUNDS_MAX: u64 = 4;
-/// The coarser levels must be left to converge: clusters that are contracted half grown straddle communities for good.
-const COARSE_ROUNDS_MAX: u64 = 32;
+/// The second must be left to converge: clusters that are contracted half grown straddle communities for good.
+const SECOND_ROUNDS_MAX: u64 = 32;
+/// On the levels above, a tenth of the nodes never come to rest.
+const TOP_ROUNDS_MAX: u64 = 10;
 const REFINING_ROUNDS_MAX: u64 = 5;
+const COARSE_REFINING_ROUNDS_MAX: u64 = 3;
 const LEVELS_MAX: usize = 12;
 /// Coarsening ends at so few nodes, since fewer and larger ones cannot be packed evenly.
-const PACKED_NODES_PER_PART: u64 = 10;
+const PACKED_NODES_PER_PART: u64 = 20;
+/// Among fewer than this, too many choose at once for clusters to settle, and packing does better without them.
+const PACKED_NODES_MIN: u64 = 256;
 /// No part is to be fuller than this many percent of the mean, which is less than what migration would tolerate.
 const PART_LOAD_PERCENT_MAX: u64 = 103;
 /// Packing stays below that, or refinement would have no room to move anything.
@@ -162,17 +167,18 @@ async fn partition(link: &Link, mut level: Level) -> Result<(Labels, Vec<Turn>),
 
     // Each finer level, with the node of the next that each of its nodes is part of.
     let mut finer: Vec<(Level, Vec<Node>)> = Vec::new();
-    let mut nodes = link.sum(level.loads().len() as u64).await;
-    while finer.len() < LEVELS_MAX && nodes > PACKED_NODES_PER_PART * link.numbering.parts as u64 {
+    let mut nodes = level.nodes();
+    while finer.len() < LEVELS_MAX && nodes > PACKED_NODES_MIN.max(PACKED_NODES_PER_PART * link.numbering.parts as u64)
+    {
         let (load_max, rounds_max) = if finer.is_empty() {
             (mean.min(FIRST_CLUSTER_LOAD_MAX), FIRST_ROUNDS_MAX)
         } else {
-            (mean, COARSE_ROUNDS_MAX)
+            (mean, if finer.len() == 1 { SECOND_ROUNDS_MAX } else { TOP_ROUNDS_MAX })
         };
         let clusters = labels::cluster(link, &level, total, load_max, rounds_max).await?;
         let (coarse, parents) = level.contract(link, clusters).await?;
         finer.push((std::mem::replace(&mut level, coarse), parents));
-        let before = std::mem::replace(&mut nodes, link.sum(level.loads().len() as u64).await);
+        let before = std::mem::replace(&mut nodes, level.nodes());
         if load_max == mean && 2 * nodes >= before {
             break;
         }
@@ -197,8 +203,9 @@ async fn partition(link: &Link, mut level: Level) -> Result<(Labels, Vec<Turn>),
             starts.iter().copied().map(turn_at).collect()
         };
         drop(parents);
+        let rounds_max = if finer.is_empty() { REFINING_ROUNDS_MAX } else { COARSE_REFINING_ROUNDS_MAX };
         let parts = inherited.into_iter().map(|[part, _]| part.into()).collect();
-        refined = labels::refine(link, &level, parts, load_max, REFINING_ROUNDS_MAX).await?;
+        refined = labels::refine(link, &level, parts, load_max, rounds_max).await?;
     }
     Ok((refined, turns))
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::{append, take};
 
+use super::arcs::Batching;
 use super::level::{Level, Rating};
 use super::link::{Link, Malformed, Node, items};
 use crate::rng::Rng;
@@ -15,8 +16,10 @@ const LARGE_PER_PART: u64 = 256;
 /// The packer hears of only the heaviest arcs of each.
 const ARCS_MAX: usize = 32;
 /// How many changes it tries for each node, and in all. The latter take about a tenth of a second.
-const TRIES_PER_NODE: usize = 1_000;
+const TRIES_PER_NODE: usize = 2_000;
 const TRIES_MAX: usize = 400_000;
+/// No superstep waits for an import's plan, and a hundred parts gain a hundredth of their cut from this.
+const TRIES_MAX_FOR_IMPORT: usize = 10 * TRIES_MAX;
 /// The worst change that it may keep at first, as a share of the edges of an average node.
 const FIRST_TEMPERATURE: f64 = 0.2;
 /// About how many edges refinement will cut for each unit of load that it must take from an overfull part.
@@ -44,15 +47,13 @@ pub(super) async fn pack(link: &Link, level: &Level, mean: u64, load_max: u64) -
             small_load += u64::from(load);
         }
     }
-    for batch in 0..level.batch_count() {
-        let keep_heaviest = |slot: usize, ratings: &mut [Rating]| {
-            let Some(LargeNode { arcs, .. }) = large.get_mut(&slot) else { return };
-            ratings.sort_by_key(|rating| Reverse(rating.weight));
-            let heaviest = ratings.iter().filter(|rating| rating.label != SMALL).take(ARCS_MAX);
-            arcs.extend(heaviest.map(|rating| (rating.label, rating.weight)));
-        };
-        level.rate(link, batch, &labels, keep_heaviest).await?;
-    }
+    let keep_heaviest = |slot: usize, ratings: &mut [Rating]| {
+        let Some(LargeNode { arcs, .. }) = large.get_mut(&slot) else { return };
+        ratings.sort_by_key(|rating| Reverse(rating.weight));
+        let heaviest = ratings.iter().filter(|rating| rating.label != SMALL).take(ARCS_MAX);
+        arcs.extend(heaviest.map(|rating| (rating.label, rating.weight)));
+    };
+    level.rate_all(link, &labels, keep_heaviest).await?;
 
     let mut messages = link.blank();
     append(&mut messages[0], &(small_load, Vec::from_iter(large.into_values())));
@@ -66,7 +67,11 @@ pub(super) async fn pack(link: &Link, level: &Level, mean: u64, load_max: u64) -
     }
     large.sort_by_key(|node| Reverse(node.load));
     let mut packing = Packing::largest_first(&large, loads, mean);
-    packing.anneal(load_max);
+    let tries_max = match level.batching() {
+        Batching::Small => TRIES_MAX,
+        Batching::Large => TRIES_MAX_FOR_IMPORT,
+    };
+    packing.anneal(load_max, tries_max);
 
     let verdicts = link.tell(large.iter().zip(packing.parts).map(|(large, part)| (large.node, part as u32))).await;
     let mut parts = vec![(link.numbering.rank % link.numbering.parts) as Node; level.loads().len()];
@@ -120,9 +125,9 @@ impl Packing {
 
     /// Simulated annealing. It tries a node in a neighbour's part, alone or in exchange for another node, and keeps a
     /// change for the worse ever more rarely.
-    fn anneal(&mut self, load_max: u64) {
+    fn anneal(&mut self, load_max: u64, tries_max: usize) {
         let nodes = self.parts.len();
-        let tries = (nodes * TRIES_PER_NODE).min(TRIES_MAX);
+        let tries = (nodes * TRIES_PER_NODE).min(tries_max);
         let mean_weight = self.arcs.iter().flatten().map(|arc| arc.1).sum::<f64>() / nodes as f64;
         let mut rng = Rng::new(0);
         for tried in 0..tries {

@@ -608,7 +608,8 @@ mod tests {
 
     #[test]
     fn a_wave_has_all_chunks_up_to_a_removal_and_none_that_was_seen_before() {
-        let batch = |seq, change| Record::Batch(tidewater_model::Batch::numbered(Source::new("a").unwrap(), seq, [change]));
+        let batch =
+            |seq, change| Record::Batch(tidewater_model::Batch::numbered(Source::new("a").unwrap(), seq, [change]));
         let mut records = Vec::from([0, 1, 1, 2, 3, 4].map(chunk));
         records.insert(1, batch(0, Change::Insert(tidewater_model::Edge { src: 1, dst: 2, weight: 1, time: 0 })));
         records.insert(6, batch(1, Change::Expire { src: 1, dst: 2 }));

@@ -86,7 +86,13 @@ impl Pipeline {
     }
 
     /// Takes new rows in, and moves everything that the last exchange has brought on to its next stage.
-    fn step(&mut self, shard: &mut Shard, chunks: Vec<Inserts>, inbox: &Inbox, is_last: bool) -> Result<Outbox, EpochError> {
+    fn step(
+        &mut self,
+        shard: &mut Shard,
+        chunks: Vec<Inserts>,
+        inbox: &Inbox,
+        is_last: bool,
+    ) -> Result<Outbox, EpochError> {
         let (mut outbox, clock) = (Outbox::default(), shard.store.clock());
         let Shard { lanes, directory, .. } = shard;
         if self.asked.len() == STEPS_UNTIL_ANSWERED

@@ -221,7 +221,12 @@ impl Editor<'_> {
     }
 
     /// Makes each caller's activity anew once, for all of its runs of calls.
-    fn add_calls(&mut self, runs: &mut [(Slot, &[CallRecord])], now: u32, memory: &MemoryGuard) -> Result<(), EpochError> {
+    fn add_calls(
+        &mut self,
+        runs: &mut [(Slot, &[CallRecord])],
+        now: u32,
+        memory: &MemoryGuard,
+    ) -> Result<(), EpochError> {
         runs.sort_unstable_by_key(|run| run.0);
         let callers = Vec::from_iter(runs.chunk_by(|run, next| run.0 == next.0));
         let (mut editor, mut joined) = (ActivityEditor::default(), Vec::new());

@@ -137,7 +137,8 @@ impl Staging {
             let before = self.ties.len();
             let ties = ends.chunk_by(|end, next| end.other == next.other);
             self.ties.extend(ties.map(|ends| (ends[0].other, sum(ends, lane.window().is_some()), 0, 0)));
-            self.slots.push((lane.slot(self.buckets.len() << BUCKET_BITS | ends[0].offset()), self.ties.len() - before));
+            self.slots
+                .push((lane.slot(self.buckets.len() << BUCKET_BITS | ends[0].offset()), self.ties.len() - before));
         }
         for [far, now] in staged(&self.ties, 16) {
             far.inspect(|tie| store.lane(tie.0).fetch_head(tie.0));
@@ -229,7 +230,9 @@ impl Editor<'_> {
                 }
             }
             TimedWeight::Total { weight: 0, .. } => {}
-            TimedWeight::Total { weight, minute } => _ = self.edit_tie(slot, other, Edit::MadeAt { minute, calls: weight }),
+            TimedWeight::Total { weight, minute } => {
+                _ = self.edit_tie(slot, other, Edit::MadeAt { minute, calls: weight })
+            }
         }
         if received > 0 {
             self.edit_tie(slot, other, Edit::Received(received));
