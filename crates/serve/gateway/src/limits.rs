@@ -237,6 +237,9 @@ pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
 /// Chunks being unpacked at once: one for each core, within these bounds. Each takes up to 80 MB.
 pub const CHUNK_CHECKS_MIN: usize = 4;
 pub const CHUNK_CHECKS_MAX: usize = 8;
+/// So many chunks that have been stored are logged without being unpacked again, if that is within this time.
+pub const DESCRIPTIONS_MAX: usize = 16;
+pub const DESCRIPTION_AGE_MAX: Duration = Duration::from_secs(5);
 /// About what a row of a chunk takes on a disk.
 pub const STORED_ROW_BYTES: u64 = 10;
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
@@ -29,7 +30,7 @@ use crate::limits::CHUNK_BODY;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::writes::{CallDates, Dating, Kind, Logged, RecentEnds, UnloggedChunks, Write, Writes};
+use crate::writes::{Dating, Description, Kind, Logged, RecentEnds, UnloggedChunks, Write, Writes};
 
 /// The id of a chunk's first row. The other rows count up from it.
 #[derive(Deserialize, IntoParams)]
@@ -60,16 +61,18 @@ pub async fn store_chunk(
     let (clock, object) = (cluster.clock().await?, body.bytes.clone());
     let generation = cluster.writer(START_WAIT).await?.chunk_generation();
     let (now, dating) = (cluster.likely_time()?, Dating::now(&cluster, true));
-    let (stored, chunk, dates) = offload(move || {
+    let (sketch_key, began) = (writes.sketch_key(), Instant::now());
+    let (stored, description) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
-        describe(unexamined(&stored, generation), &object, clock, None, dating)
-            .map(|(chunk, .., dates)| (stored, chunk, dates))
+        describe(unexamined(&stored, generation), &object, clock, sketch_key, dating).map(|it| (stored, it))
     })
     .await??;
-    dates.admit(&cluster, &intent_of_chunk(&caller, &chunk)).await?;
+    let Description { chunk, dates, .. } = &description;
+    dates.admit(&cluster, &intent_of_chunk(&caller, chunk)).await?;
     let store = cluster.store().await?;
     UnloggedChunks::of(&caller, &cluster, now).await?.add(chunk.digest, now).await?;
     store.put(&chunk.key(cluster.known_id()?), body.bytes.clone()).await?;
+    writes.chunks.remember(description, began);
     Ok(Json(stored))
 }
 
@@ -104,8 +107,12 @@ pub async fn log_chunk(
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
     let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, take_old_calls));
-    let (mut chunk, ends, call_records, recent_ends, dates) =
-        offload(move || describe(chunk, &object, clock, sketch_key, dating)).await??;
+    // It was stored as if old calls were taken, and perhaps before the window's end was set.
+    let recalled = writes.chunks.recall(&chunk, sketch_key).filter(|it| take_old_calls && it.dates.has_end_of(dating));
+    let Description { mut chunk, ends, call_records, recent_ends, dates, .. } = match recalled {
+        Some(description) => description,
+        None => offload(move || describe(chunk, &object, clock, sketch_key, dating)).await??,
+    };
     chunk.imported = chunk.latest.map(|latest| (imported, [chunk.earliest, latest]));
     let intent = intent_of_chunk(&caller, &chunk);
     dates.admit(&cluster, &intent).await?;
@@ -171,15 +178,13 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
     }
 }
 
-/// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, how many of them
-/// have fields, when those stop being recent, and how their dates lie to the window.
 fn describe(
     chunk: BulkChunk,
     object: &[u8],
     clock: Clock,
     sketch_key: Option<u64>,
     dating: Dating,
-) -> Result<(BulkChunk, EndCounts, u64, RecentEnds, CallDates), Refusal> {
+) -> Result<Description, Refusal> {
     let rows_max = if BulkChunk::has_fields(object) { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
     let Some(Inserts { edges, fields }) = chunk.unpack_up_to(rows_max, object).map_err(Refusal::malformed)? else {
         let detail = format!("a chunk holds at most {rows_max} inserts; split it");
@@ -198,5 +203,6 @@ fn describe(
     let chunk = BulkChunk { rows, earliest, latest, sketch, ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
     let recent_ends = RecentEnds::of(true, edges.iter().enumerate().map(|(row, &edge)| (edge, fields.get(row))));
-    Ok((chunk, ends, fields.iter().count() as u64, recent_ends, dating.judge((1..).zip(edges.iter().copied()))))
+    let (call_records, dates) = (fields.iter().count() as u64, dating.judge((1..).zip(edges.iter().copied())));
+    Ok(Description { chunk, sketch_key, ends, call_records, recent_ends, dates })
 }

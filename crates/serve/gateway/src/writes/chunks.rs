@@ -3,20 +3,25 @@
 //! A copy in the log lets an import outlast the store, but it takes every coordinator's disk and links. A cluster that trims
 //! its log already trusts the store with the only copy, so there a large import has none.
 
+use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::join;
+use parking_lot::Mutex;
 use tidewater_api::LARGE_IMPORT_ROWS;
 use tidewater_cluster::chunk_copy;
 use tidewater_frontend::Writer;
 use tidewater_host::{LogSeat, Store};
 use tidewater_model::{BulkChunk, ChunkPiece};
+use tidewater_protocol::memory::EndCounts;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::limits::{CHUNK_CHECKS_MAX, CHUNK_CHECKS_MIN, STORED_ROW_BYTES};
+use super::{CallDates, RecentEnds};
+use crate::limits::{CHUNK_CHECKS_MAX, CHUNK_CHECKS_MIN, DESCRIPTION_AGE_MAX, DESCRIPTIONS_MAX, STORED_ROW_BYTES};
 use crate::refusal::Refusal;
 
 pub struct Chunks {
@@ -25,13 +30,50 @@ pub struct Chunks {
     imports_in_store_only: Option<bool>,
     /// Whether the store has refused the last chunk's marker.
     is_marker_refused: AtomicBool,
+    /// Those of the last few chunks that were stored here, each with when it was made.
+    descriptions: Mutex<VecDeque<(Instant, Description)>>,
+}
+
+/// What a gateway works out from a chunk's object, and does not take from the client.
+pub struct Description {
+    pub chunk: BulkChunk,
+    pub sketch_key: Option<u64>,
+    pub ends: EndCounts,
+    /// How many of its rows have fields.
+    pub call_records: u64,
+    pub recent_ends: RecentEnds,
+    pub dates: CallDates,
 }
 
 impl Chunks {
     pub fn new(imports_in_store_only: Option<bool>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let checks = Semaphore::new(cores.clamp(CHUNK_CHECKS_MIN, CHUNK_CHECKS_MAX));
-        Self { checks, imports_in_store_only, is_marker_refused: AtomicBool::new(false) }
+        Self {
+            checks,
+            imports_in_store_only,
+            is_marker_refused: AtomicBool::new(false),
+            descriptions: Mutex::default(),
+        }
+    }
+
+    /// Keeps the description of a chunk that has just been stored, since it is about to be logged.
+    pub fn remember(&self, description: Description, made: Instant) {
+        let mut descriptions = self.descriptions.lock();
+        descriptions.retain(|(made, _)| made.elapsed() < DESCRIPTION_AGE_MAX);
+        if descriptions.len() == DESCRIPTIONS_MAX {
+            descriptions.pop_front();
+        }
+        descriptions.push_back((made, description));
+    }
+
+    /// Takes it, unless it is so old that the window may have moved on.
+    pub fn recall(&self, stored: &BulkChunk, sketch_key: Option<u64>) -> Option<Description> {
+        let mut descriptions = self.descriptions.lock();
+        let name = |chunk: &BulkChunk| (chunk.digest, chunk.generation, chunk.seq, chunk.source.clone());
+        let position = descriptions.iter().position(|(_, it)| name(&it.chunk) == name(stored))?;
+        let (made, description) = descriptions.remove(position)?;
+        (made.elapsed() < DESCRIPTION_AGE_MAX && description.sketch_key == sketch_key).then_some(description)
     }
 
     /// Waits until few enough chunks are being unpacked.

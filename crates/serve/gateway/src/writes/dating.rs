@@ -92,6 +92,12 @@ impl Dating {
 }
 
 impl CallDates {
+    /// Whether it was judged by the same end of the window as `dating` would, but for the passing of time.
+    pub fn has_end_of(&self, dating: Dating) -> bool {
+        let [then, now] = [self.dating, dating].map(|it| it.dates.map(|dates| dates.until));
+        then == now
+    }
+
     /// Refuses the write if any call is out of bounds, unless all its ids have been seen: a retry is always safe.
     pub async fn admit(&self, cluster: &Cluster, intent: &Intent) -> Result<(), Refusal> {
         if !self.has_calls {

@@ -40,6 +40,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use self::admission::Kind;
 use self::admission::{Admission, Urgency};
 use self::chunks::Chunks;
+pub use self::chunks::Description;
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
 use self::memory_admission::{MemoryAdmission, Reservation};
