@@ -41,16 +41,17 @@ pub fn use_first_arena() {
     set::<c_uint>("thread.arena", 0);
 }
 
-/// Has large blocks go back to the system as soon as they are freed. Each step of a worker's full run frees lists and
-/// messages of other sizes than the next step needs, and two seconds of those would be a third of its memory.
+/// Whether large blocks are kept for a second once they are freed, or go back to the system at once. Each step of a worker's
+/// full run frees lists and messages of other sizes than the next step needs, and two seconds of those would be a third of
+/// its memory. An import's steps are alike, and would spend an eighth of their time on taking the same pages again.
 #[allow(unsafe_code)]
-pub fn return_large_blocks_at_once() {
+pub fn keep_large_blocks(are_kept: bool) {
     // Their arena is made on first use, and its number follows those of the ordinary ones.
     drop(std::hint::black_box(Vec::<u8>::with_capacity(64 << 20)));
     let mut arena: c_uint = 0;
     // SAFETY: the name is a C string, and this control writes one unsigned int.
     unsafe { mallctl(c"opt.narenas".as_ptr(), (&raw mut arena).cast(), &mut size_of::<c_uint>(), null_mut(), 0) };
-    set(&format!("arena.{arena}.dirty_decay_ms"), 0_isize);
+    set(&format!("arena.{arena}.dirty_decay_ms"), if are_kept { 1_000_isize } else { 0 });
 }
 
 /// Sets one of the controls that take a number.

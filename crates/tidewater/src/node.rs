@@ -48,8 +48,11 @@ pub fn host_on(settings: &Settings, updates: Arc<dyn Log>, control: Arc<dyn Log>
 
 fn open_host(settings: &Settings, disk: Option<&Path>, lanes: Lanes, seat: Option<usize>) -> Result<Host> {
     let route = Route::of(settings)?;
-    let runtime: Arc<dyn Runtime> =
-        Arc::new(TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?.with_lanes(lanes));
+    let runtime: Arc<dyn Runtime> = Arc::new(
+        TokioRuntime::with_thread_start(crate::allocator::use_first_arena)?
+            .with_lanes(lanes)
+            .with_reuse(crate::allocator::keep_large_blocks),
+    );
     let open = |log| route.client(log, Arc::clone(&runtime)).map(|it| seat.into_iter().fold(it, Client::preferring));
     let (updates, control) = (Arc::new(open(LogName::Updates)?), Arc::new(open(LogName::Control)?));
     assemble(settings, disk, runtime, Arc::new(CompressedLog::new(updates, settings.compresses_log())), control)

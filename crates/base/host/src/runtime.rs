@@ -65,6 +65,10 @@ pub trait Runtime: Send + Sync {
     /// The memory that this node uses, in bytes.
     fn resident_bytes(&self) -> u64;
 
+    /// Says whether work is under way that takes and frees the same large buffers over and over. Their memory may then be
+    /// kept for a moment, and not be asked of the system each time.
+    fn expect_reuse(&self, _is_expected: bool) {}
+
     /// The lanes among which a worker shares its supersteps. Their number never changes.
     fn lanes(&self) -> Lanes {
         Lanes::in_turn(1)

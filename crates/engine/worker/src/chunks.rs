@@ -16,7 +16,8 @@ use tidewater_protocol::memory::{CHUNK_ROW_BYTES, MemoryGuard};
 
 use crate::leader::AdmittedChunk;
 use crate::limits::chunks::{
-    CHUNKS_AHEAD_MAX, CHUNKS_AHEAD_MIN, LIMIT_PER_SPARE_BYTE, ROOM_PER_BYTE_AHEAD, ROWS_AHEAD_PER_LANE,
+    CHUNKS_AHEAD_MAX, CHUNKS_AHEAD_MIN, LIMIT_PER_SPARE_BYTE, REUSING_LIMIT_BYTES_MIN, ROOM_PER_BYTE_AHEAD,
+    ROWS_AHEAD_PER_LANE,
 };
 
 /// This worker's share of one superstep's chunks. The next few are fetched and unpacked in the background, on as many threads.
@@ -35,6 +36,15 @@ pub(crate) struct ChunkReader {
     /// Objects that a preview has read, as far as there is room.
     kept: BTreeMap<Position, Bytes>,
     kept_bytes: u64,
+    expects_reuse: bool,
+}
+
+impl Drop for ChunkReader {
+    fn drop(&mut self) {
+        if self.expects_reuse {
+            self.host.runtime.expect_reuse(false);
+        }
+    }
 }
 
 /// An object on its way from the store.
@@ -74,6 +84,7 @@ impl ChunkReader {
             waiting: VecDeque::new(),
             kept: BTreeMap::new(),
             kept_bytes: 0,
+            expects_reuse: false,
         }
     }
 
@@ -81,6 +92,11 @@ impl ChunkReader {
     pub(crate) fn deal(&mut self, peers: &Peers, chunks: Vec<AdmittedChunk>) {
         let (first, workers) = (self.dealt, peers.worker_count());
         self.dealt += chunks.len();
+        let has_room = || self.memory.limit_bytes().is_none_or(|limit| limit >= REUSING_LIMIT_BYTES_MIN);
+        if self.dealt > workers && !self.expects_reuse && has_room() {
+            self.expects_reuse = true;
+            self.host.runtime.expect_reuse(true);
+        }
         let own = (first..).zip(chunks).filter(|(number, _)| number % workers == peers.position());
         self.waiting.extend(own.map(|(_, chunk)| chunk));
         self.fetch_ahead();

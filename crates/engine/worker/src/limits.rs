@@ -10,6 +10,8 @@ pub(crate) mod chunks {
     pub(crate) const CHUNKS_AHEAD_MAX: usize = 32;
     /// if they take at most one part in this many of the room that it has left.
     pub(crate) const ROOM_PER_BYTE_AHEAD: u64 = 8;
+    /// Beside a smaller limit, a second's worth of freed buffers would matter.
+    pub(crate) const REUSING_LIMIT_BYTES_MIN: u64 = 2 << 30;
     /// A preview takes in so many rows at a time for each lane.
     pub(crate) const PREVIEWED_ROWS_PER_LANE: u64 = 500_000;
     /// Its chunks are kept for the second reading while they take less than twice what the plan does, and so much more,

@@ -18,6 +18,7 @@ pub struct TokioRuntime {
     /// Only its pool of threads is used. The I/O runtime's own pool syncs the log, and must keep its priority.
     background: Option<tokio::runtime::Runtime>,
     lanes: Lanes,
+    expect_reuse: fn(bool),
 }
 
 impl TokioRuntime {
@@ -41,12 +42,19 @@ impl TokioRuntime {
             io: Handle::current(),
             background: Some(background),
             lanes: Lanes::in_turn(1),
+            expect_reuse: |_| {},
         })
     }
 
     /// The same with these lanes, in place of a single one.
     pub fn with_lanes(mut self, lanes: Lanes) -> Self {
         self.lanes = lanes;
+        self
+    }
+
+    /// The same with what [`Runtime::expect_reuse`] is to do.
+    pub fn with_reuse(mut self, expect_reuse: fn(bool)) -> Self {
+        self.expect_reuse = expect_reuse;
         self
     }
 }
@@ -99,6 +107,10 @@ impl Runtime for TokioRuntime {
 
     fn resident_bytes(&self) -> u64 {
         memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64)
+    }
+
+    fn expect_reuse(&self, is_expected: bool) {
+        (self.expect_reuse)(is_expected);
     }
 
     fn lanes(&self) -> Lanes {

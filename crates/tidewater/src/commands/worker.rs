@@ -106,7 +106,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         piece_inspector: None,
     };
     let host = node::host_with_lanes(settings, Some(&dir), lanes(own)?)?;
-    crate::allocator::return_large_blocks_at_once();
+    crate::allocator::keep_large_blocks(false);
     if let Some(limit) = config.memory_limit {
         crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
     }
