@@ -156,19 +156,21 @@ async fn an_idle_cluster_builds_its_placement_once_migration_resumes() {
 
 /// Gives the URL of what passes for this gateway, but leaves the first update of each batch out of the log.
 fn without_the_first_call(url: &str) -> String {
-    let (gateway, listener) = (url.trim_start_matches("http://").to_owned(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (url, listener) = (url.to_owned(), TcpListener::bind("127.0.0.1:0").unwrap());
     let relay = move |mut client: TcpStream| -> std::io::Result<()> {
         let mut request = BufReader::new(&client);
         let head = Vec::from_iter(request.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-        // In this version of HTTP an answer has no chunks, and ends with its connection.
-        let head = head.join("\r\n").replacen("HTTP/1.1", "HTTP/1.0", 1) + "\r\n\r\n";
-        let (mut gateway, mut answer) = (TcpStream::connect(&gateway)?, Vec::new());
+        let (head, is_log) = (head.join("\r\n") + "\r\nconnection: close\r\n\r\n", head[0].starts_with("GET /v1/log?"));
+        let (mut gateway, mut answer) = (TcpStream::connect(url.trim_start_matches("http://"))?, Vec::new());
         std::io::copy(&mut head.as_bytes().chain(request.take(length.unwrap_or(0))), &mut gateway)?;
         gateway.read_to_end(&mut answer)?;
-        if head.starts_with("GET /v1/log?") {
-            let mut log = Decoder::default();
-            log.feed(&answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4));
+        if is_log {
+            let (mut log, url) = (Decoder::default(), format!("{url}{}", head.split(' ').nth(1).unwrap()));
+            log.feed(&ureq::get(url).config().proxy(None).build().call().unwrap().body_mut().read_to_vec().unwrap());
+            // Without chunks, the answer ends with its connection.
+            answer.truncate(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+            answer = String::from_utf8(answer).unwrap().to_lowercase().replace("transfer-encoding: chunked\r\n", "").replacen("http", "HTTP", 1).into();
             while let Some(mut entry) = log.entry().unwrap() {
                 if let Record::Batch(batch) = &mut entry.record {
                     batch.updates.remove(0);

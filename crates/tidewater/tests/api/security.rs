@@ -589,9 +589,9 @@ async fn every_route_refuses_a_parameter_that_it_does_not_know() {
 #[tokio::test]
 async fn every_file_is_for_its_owner_alone() {
     let mut cluster = start(&["--workers", "2", "--checkpoint-interval", "100ms"]).await;
-    apply(&cluster, "a", &test_vector()).await;
+    let position = apply(&cluster, "a", &test_vector()).await;
     run(&cluster, &["export", "edges", "--out", "edges.csv"]).unwrap();
-    eventually("a checkpoint", async || get(&cluster, "/metrics").await.text().contains("checkpoint_cutoff 1")).await;
+    super::restore::await_checkpoint(&cluster, position).await;
     run(&cluster, &["backup", "--out", "calls.backup"]).unwrap();
     cluster.supervisor().stop();
 
