@@ -29,8 +29,8 @@ use tokio::time::{Instant, sleep};
 
 pub use self::own::{OwnSeats, Placing};
 pub use self::route::Route;
-use crate::monitoring::{Readiness, gauge};
 use crate::node;
+use tidewater_process::monitoring::{Readiness, gauge};
 
 /// A process that was killed a moment ago may let go of its port before its folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);

@@ -21,9 +21,9 @@ use tokio::task::spawn_blocking;
 
 use super::up;
 use super::up::scratch::{self, Scratch};
-use super::verify;
-use crate::supervisor::stop_requested;
 use crate::workload;
+use tidewater_process::supervisor::stop_requested;
+use tidewater_verify as verify;
 
 /// How long a question may be refused before the benchmark gives up: enough for several recoveries of a large cluster.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
@@ -151,7 +151,7 @@ struct Outcome {
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
-    crate::open_files::reserve_descriptors();
+    tidewater_process::open_files::reserve_descriptors();
     // Made before any cluster is started, to refuse bad options early.
     let plan = arguments.plan(arguments.workload.assumed_window())?;
     if arguments.fingerprint_only {

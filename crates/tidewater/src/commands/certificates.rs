@@ -28,7 +28,7 @@ pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
         bail!("{} exists already; choose another --out", out.join(name).display());
     }
     for (name, content) in files {
-        crate::durable::write(&out.join(name), content)?;
+        tidewater_process::durable::write(&out.join(name), content)?;
     }
 
     let path = |name| toml::Value::from(out.join(name).to_string_lossy().as_ref());

@@ -21,11 +21,11 @@ use tidewater_storage::FolderWitnessDisk;
 
 use super::convert::{Drafter, convert_folder};
 use super::rebuild::disks::{self, DiskService};
-use crate::monitoring::{self, gauge};
 use crate::node;
 use crate::seat::folder::FolderHost;
 use crate::seat::{Seat, SeatThreads};
-use crate::supervisor::stop_requested;
+use tidewater_process::monitoring::{self, gauge};
+use tidewater_process::supervisor::stop_requested;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 

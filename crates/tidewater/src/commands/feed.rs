@@ -15,8 +15,8 @@ use tidewater_feed::{CallFeed, Figures, Kafka, Mapping, Recovered};
 use tidewater_model::Imported;
 use tidewater_storage::KafkaSpec;
 
-use crate::monitoring;
-use crate::supervisor::stop_requested;
+use tidewater_process::monitoring;
+use tidewater_process::supervisor::stop_requested;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {

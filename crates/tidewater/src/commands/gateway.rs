@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
 use crate::node;
-use crate::supervisor::stop_requested;
+use tidewater_process::supervisor::stop_requested;
 
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -43,7 +43,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
     let gateway =
         Gateway::new(host.clone(), past, &config, known_programs(catalog, scorers), read_sources).map_err(fatal)?;
-    crate::open_files::reserve_descriptors();
+    tidewater_process::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     let admission = Notify::new();

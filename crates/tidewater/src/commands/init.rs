@@ -12,7 +12,7 @@ use tidewater_settings::{Name, SEATS_FOR_THREE_COPIES, Settings, Window, Written
 use tidewater_storage::StoreSpec;
 
 use super::certificates;
-use crate::durable;
+use tidewater_process::durable;
 
 const SETTINGS_FILE: &str = "tidewater.toml";
 const TOKENS_FILE: &str = "tokens";

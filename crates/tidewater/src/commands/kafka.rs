@@ -9,7 +9,7 @@ use tidewater_kafka::{Jars, Node, Process, Voter};
 use tidewater_settings::Security;
 
 use crate::node::refuse_exposure;
-use crate::supervisor::stop_requested;
+use tidewater_process::supervisor::stop_requested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A broker cannot hand over while the controllers are down, and is then killed.

@@ -19,8 +19,6 @@ mod judge;
 mod kafka;
 mod mark;
 mod migration;
-mod model;
-mod past;
 mod program;
 mod query;
 mod rebuild;
@@ -29,25 +27,23 @@ mod retire;
 mod review;
 mod rings;
 mod rule;
-mod run;
 mod shadow;
 mod simulate;
 mod skip;
 mod sources;
 mod status;
 mod token;
-mod train;
 mod trust;
 mod up;
-mod verify;
 mod worker;
 
 use anyhow::{Context, Result};
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
+use tidewater_offline::{model, run, train};
 use tokio::runtime::{Builder, Runtime};
-use {tidewater_backup as backup, tidewater_import as import};
+use {tidewater_backup as backup, tidewater_import as import, tidewater_snapshots as past, tidewater_verify as verify};
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]

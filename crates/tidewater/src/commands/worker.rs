@@ -19,9 +19,9 @@ use tidewater_transport::{Pool, Receiver};
 use tidewater_worker::{CoreKind, Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
-use crate::monitoring::{self, gauge};
-use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 use crate::{node, stack_overflow};
+use tidewater_process::monitoring::{self, gauge};
+use tidewater_process::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

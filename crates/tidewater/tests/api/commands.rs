@@ -170,7 +170,12 @@ fn without_the_first_call(url: &str) -> String {
             log.feed(&ureq::get(url).config().proxy(None).build().call().unwrap().body_mut().read_to_vec().unwrap());
             // Without chunks, the answer ends with its connection.
             answer.truncate(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
-            answer = String::from_utf8(answer).unwrap().to_lowercase().replace("transfer-encoding: chunked\r\n", "").replacen("http", "HTTP", 1).into();
+            answer = String::from_utf8(answer)
+                .unwrap()
+                .to_lowercase()
+                .replace("transfer-encoding: chunked\r\n", "")
+                .replacen("http", "HTTP", 1)
+                .into();
             while let Some(mut entry) = log.entry().unwrap() {
                 if let Record::Batch(batch) = &mut entry.record {
                     batch.updates.remove(0);

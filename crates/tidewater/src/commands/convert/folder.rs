@@ -13,8 +13,8 @@ use tidewater_storage::{LogLabel, LogSpec};
 
 use super::draft::Step;
 use super::{Conversion, Target, Witnesses, old_host};
-use crate::durable;
 use crate::seat::folder::{seat_dirs, try_lock};
+use tidewater_process::durable;
 
 const LOGS: [&str; 2] = ["updates", "control"];
 /// Where the old logs are moved to.

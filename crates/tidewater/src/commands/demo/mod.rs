@@ -16,8 +16,8 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use self::screen::Screen;
 use super::up::scratch::{self, Scratch};
-use crate::supervisor::stop_requested;
 use crate::workload;
+use tidewater_process::supervisor::stop_requested;
 
 /// The cluster keeps its whole log, so a demo that was forgotten must not run for ever.
 const LONGEST_RUN: Duration = Duration::from_secs(4 * 3_600);

@@ -20,8 +20,8 @@ use tidewater_model::{Edge, VertexId};
 use tidewater_programs::Prefixes;
 use tidewater_suspicion::{ActivitiesBuilder, Evidence, FeatureRow, Input, Model};
 
-use crate::activity_file::ActivityFile;
-use crate::commands::model;
+use tidewater_offline::activity_file::ActivityFile;
+use tidewater_offline::model;
 
 const GROUP_ROWS: usize = 1 << 18;
 

@@ -69,7 +69,7 @@ impl Folder {
 
     /// Replaces any other file. A power cut afterwards does not undo it.
     pub fn replace_durably(&self, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
-        crate::durable::write(&self.join(name), content)
+        tidewater_process::durable::write(&self.join(name), content)
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {

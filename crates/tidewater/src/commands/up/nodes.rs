@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::folder::Folder;
 use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
-use crate::supervisor::{Node, OwnBinary};
+use tidewater_process::supervisor::{Node, OwnBinary};
 
 /// Unless more are asked for.
 pub const COORDINATORS: usize = 3;

@@ -18,7 +18,7 @@ use tidewater_settings::{Window, Written};
 use tokio::process::Child;
 
 use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
-use crate::supervisor::{self, OwnBinary};
+use tidewater_process::supervisor::{self, OwnBinary};
 
 const START_PATIENCE: Duration = Duration::from_secs(600);
 /// Enough for the gateways and the coordinators.

@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use monitor::Monitor;
 
 /// A process to keep running.
+#[allow(missing_docs)]
 pub struct Node {
     pub name: String,
     pub role: &'static str,
@@ -36,6 +37,7 @@ pub struct Node {
 
 /// The latest process of a [`Node`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
 pub struct Running {
     pub name: String,
     pub role: &'static str,

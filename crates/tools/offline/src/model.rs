@@ -55,7 +55,7 @@ fn read_round(file: &Path, round: usize, rounds: usize) -> Result<ImportedRound>
 }
 
 /// The model in a file, or else the built-in one.
-pub(super) fn read(file: Option<&Path>) -> Result<Model> {
+pub fn read(file: Option<&Path>) -> Result<Model> {
     let Some(file) = file else { return Ok(Model::built_in()) };
     let parse = || Ok::<Model, anyhow::Error>(read_model_file(file)?.text()?.parse()?);
     parse().with_context(|| format!("{} is no model of the learned score", file.display()))

@@ -20,7 +20,7 @@ use tidewater_settings::read_model_file;
 
 use crate::activity_file::ActivityFile;
 use crate::files::{GraphFiles, MarkedGraph};
-use crate::one_machine::{Computed, OneMachine};
+use tidewater_verify::one_machine::{Computed, OneMachine};
 
 /// So many rows are put into words side by side, and then written.
 const ROWS_AT_ONCE: usize = 1 << 18;

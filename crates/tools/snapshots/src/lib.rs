@@ -1,5 +1,11 @@
 //! The past, as files in a folder or on S3: snapshots of what was served, and cases. None of it changes a cluster.
 
+#![allow(missing_docs, reason = "a comment on a command's arguments would become its help")]
+
+// Its `println` and `eprintln` take the place of the standard ones.
+#[macro_use]
+extern crate tidewater_command;
+
 pub mod case;
 pub mod checksum;
 pub mod history;

@@ -1,7 +1,12 @@
 //! `tidewater verify`: one superstep, recomputed from the log on this machine and compared with what the cluster says.
 
+// Its `println` and `eprintln` take the place of the standard ones.
+#[macro_use]
+extern crate tidewater_command;
+
 mod compare;
 mod observed;
+pub mod one_machine;
 mod past;
 mod replay;
 
@@ -19,14 +24,15 @@ use tokio::task::spawn_blocking;
 
 pub use self::compare::Verdict;
 use self::observed::Observed;
+use self::one_machine::OneMachine;
 use self::replay::{Replayed, replay};
-use crate::one_machine::OneMachine;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// For a pin from one of several replicas that is not in step, and may be down for good.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(30);
 const PIN_GONE_STATUS: u16 = 410;
 
+/// What to verify.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Wait for a superstep that includes this position of the log
@@ -46,6 +52,7 @@ pub struct Arguments {
     connection: Connection,
 }
 
+/// Prints the verdict, and fails if anything is wrong.
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let client = arguments.connection.client()?;
     if let Some(cutoff) = arguments.cutoff {

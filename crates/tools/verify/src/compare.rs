@@ -13,6 +13,7 @@ use super::observed::{Observed, padded};
 
 /// The outcome of checking one superstep.
 #[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
 pub struct Verdict {
     pub superstep: u64,
     pub cutoff: u64,

@@ -45,6 +45,7 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Starts a child that cannot outlive the calling thread.
 pub fn spawn(command: Command) -> io::Result<Child> {
     let mut command = tokio::process::Command::from(command);
     #[cfg(target_os = "linux")]
@@ -67,6 +68,7 @@ fn die_with_parent(command: &mut tokio::process::Command) {
     unsafe { command.pre_exec(arm) };
 }
 
+/// Asks a child to end, and kills it if it does not.
 pub async fn stop(mut child: Child) {
     let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)) else { return };
     // A frozen process hears the first signal only after the second.

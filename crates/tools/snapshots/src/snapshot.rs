@@ -17,7 +17,7 @@ use tidewater_storage::StoreSpec;
 use tokio::time::MissedTickBehavior;
 
 use super::{Place, score_columns};
-use crate::supervisor::stop_requested;
+use tidewater_process::supervisor::stop_requested;
 
 const CAPPED_PROGRAMS: [&str; 2] = [WindowActivity::NAME, RecentActivity::NAME];
 const COUNTRY_CODE_DIGITS: [usize; 3] = [1, 2, 3];

@@ -13,6 +13,7 @@ use tidewater_reference::{Snapshot, Trees};
 /// One program, ready to be computed.
 #[derive(Clone)]
 pub struct OneMachine {
+    /// What the program publishes.
     pub schema: Schema,
     way: Way,
 }
@@ -24,6 +25,7 @@ enum Way {
 }
 
 /// What it comes to.
+#[allow(missing_docs)]
 pub enum Computed {
     /// Each with the number of columns that readers are shown.
     Reference(reference::Results, usize),
@@ -31,6 +33,7 @@ pub enum Computed {
 }
 
 impl OneMachine {
+    /// Finds how to run the program that `spec` names.
     pub fn new(catalog: &Catalog, spec: ProgramSpec) -> Result<Self> {
         let resolved = catalog.resolve(&[spec], None)?;
         let (schema, spec) = (catalog.schemas(&resolved)?.remove(0), &resolved[0]);
@@ -46,10 +49,12 @@ impl OneMachine {
         Ok(Self { schema, way })
     }
 
+    /// The names of its results.
     pub fn columns(&self) -> Vec<&str> {
         self.schema.shown_columns().iter().map(|column| column.name.as_str()).collect()
     }
 
+    /// Computes every vertex of the graph.
     pub fn run(&self, graph: &Snapshot) -> Result<Computed> {
         let width = self.schema.shown_columns().len();
         let (catalog, spec) = match &self.way {
@@ -94,6 +99,7 @@ impl Computed {
         }
     }
 
+    /// Whether another round would change nothing.
     pub fn has_converged(&self) -> bool {
         match self {
             Self::Reference(results, _) => results.has_converged(),
