@@ -589,13 +589,6 @@ pub const BUGS: &[Bug] = &[
         replace: "Some(Ok(_)) => return false,",
     },
     Bug {
-        name: "A gateway names no earlier write",
-        caught_in: "remembering-gateway",
-        file: "crates/serve/frontend/src/write/last_write.rs",
-        find: "Some(*anchors)",
-        replace: "self.anchors.take().and(None)",
-    },
-    Bug {
         name: "Numbers never leap",
         caught_in: "forgotten-supersteps",
         file: "crates/state/protocol/src/control/numbering.rs",

@@ -1,12 +1,14 @@
 //! Joining a cluster.
 
+use std::sync::Arc;
+
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Appends;
 use tidewater_host::{Host, LogError};
 use tidewater_protocol::error::ControlError;
 
-use crate::read::{Followers, Reader};
-use crate::write::Writer;
+use crate::read::Reader;
+use crate::write::{LogCheck, Writer};
 
 /// A gateway's two doors into its cluster. They share one view of the control log, and either works without the other.
 #[derive(Clone)]
@@ -21,10 +23,9 @@ impl Frontend {
     /// Waits, through any outage, until it has caught up with the control log.
     pub async fn connect(host: Host) -> Result<Self, ControlError> {
         let control = Control::connect(&Appends::observe(host).0).await?;
-        let followers = Followers::start(&control);
-        let writer = Writer::start(&control);
-        let reader = Reader::new(control, followers, writer.log_handle());
-        Ok(Self { writer, reader })
+        let check = Arc::new(LogCheck::start(&control));
+        let reader = Reader::start(&control, Arc::clone(&check));
+        Ok(Self { writer: Writer::new(&control, check), reader })
     }
 
     /// To be run once by each gateway, beside its other work. It returns when the window has an end, or there is no window.

@@ -158,22 +158,16 @@ pub(crate) mod write_outcomes {
     pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
     /// A store that takes longer over a checkpoint's sources is left for another try at the leader.
     pub(crate) const STORE_LIMIT: Duration = Duration::from_secs(10);
-    /// The outcomes of so many records are kept, which is more than are logged while a write waits for the witnesses.
+    /// The outcomes of so many records are kept, which is more than are logged while an append waits for its answer.
     pub(crate) const KEPT_MAX: usize = 1 << 16;
 }
 
-pub(crate) mod write_witnessed_log {
+pub(crate) mod write {
     use super::Duration;
 
-    /// How long an append waits for the witnesses, both before and after its record is logged.
-    pub(crate) const WAIT: Duration = Duration::from_secs(5);
-    pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(1);
-    /// How long this gateway may take to read the control log as far as a witness has.
-    pub(crate) const LAG_MAX: Duration = Duration::from_secs(2);
-    /// How long a witness may take to say what it remembers.
-    pub(crate) const MEMORY_LIMIT: Duration = Duration::from_millis(250);
-    /// A look into the log takes a reader of its own, which is dear.
-    pub(crate) const LOOK_UPS_MAX: usize = 2;
-    /// The most records that share one vote.
-    pub(crate) const RECORDS_PER_VOTE_MAX: usize = 128;
+    /// How long an append waits for the logs to be found sound.
+    pub(crate) const CHECK_LIMIT: Duration = Duration::from_secs(5);
+    /// A look into the log takes a reader of its own, and its answer may have a megabyte of later records.
+    pub(crate) const LOOK_UPS_MAX: usize = 16;
+    pub(crate) const LOOK_UP_LIMIT: Duration = Duration::from_secs(5);
 }

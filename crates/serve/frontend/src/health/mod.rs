@@ -16,7 +16,6 @@ use std::time::Duration;
 use futures::future::{join, join_all, join5};
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogName, LogSeat, PerLog, Task};
-use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::log_fault::{LogFault, probe};
@@ -28,6 +27,7 @@ use self::zones::ZoneLayout;
 pub use self::zones::{ZoneHarm, ZoneLoss};
 use crate::limits::health::{PROBE_LIMIT, PROBE_PAUSE, ZONE_PROBE_PAUSE};
 use crate::read::Reader;
+use crate::write::Doubt;
 
 /// The state of the cluster and of the way to it. Where several of these hold, the first is reported.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,11 +36,11 @@ pub enum Health {
     /// It has stopped until an operator acts.
     Halted(String),
     /// This gateway reaches no worker, or cannot reach or append to a log that workers can. Or it is cut off from the
-    /// logs and the witnesses together with one of several replicas.
+    /// logs and the coordinators together with one of several replicas.
     CutOff(Dependency),
     /// Its results have differed from another replica's, so nobody is answered from them.
     Disputed,
-    /// This gateway has no superstep to answer from yet, or none from logs that the witnesses have confirmed.
+    /// This gateway has no superstep to answer from yet, or none from logs that the coordinators have confirmed.
     Starting,
     /// An epoch has been claimed, and has completed no superstep yet.
     Recovering { epoch: u64, reason: String },
@@ -63,8 +63,7 @@ pub enum Dependency {
     Workers,
     UpdateLog,
     ControlLog,
-    Witnesses,
-    WitnessDisks,
+    Coordinators,
 }
 
 impl Health {
@@ -78,7 +77,7 @@ impl Health {
 
     /// Whether reads show every update that is more than a moment old.
     pub fn is_up_to_date(&self) -> bool {
-        matches!(self, Self::Running | Self::Unstable { .. } | Self::LogDown(Dependency::WitnessDisks))
+        matches!(self, Self::Running | Self::Unstable { .. })
     }
 
     /// Whether results wait for an epoch because the one before it ran out of memory.
@@ -108,19 +107,13 @@ impl fmt::Display for Health {
         match self {
             Self::Halted(reason) => write!(out, "the cluster has halted: {reason}"),
             Self::CutOff(Dependency::Workers) => write!(out, "this gateway can reach no worker"),
-            Self::CutOff(Dependency::Witnesses) => {
+            Self::CutOff(Dependency::Coordinators) => {
                 write!(out, "this gateway is cut off from the logs, the coordinators and another replica")
             }
             Self::CutOff(log) => write!(out, "this gateway cannot reach {log} or write to it, though workers can"),
             Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
             Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
-            Self::LogDown(Dependency::Witnesses) => {
-                write!(out, "writes and supersteps wait, because too few coordinators answer as witnesses")
-            }
-            Self::LogDown(Dependency::WitnessDisks) => {
-                write!(out, "writes wait for a checkpoint, because too few coordinators have room on their disks")
-            }
             Self::LogDown(log) => write!(out, "{log} does not answer, or takes no writes"),
             Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
             Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
@@ -136,8 +129,7 @@ impl fmt::Display for Dependency {
             Self::Workers => "the workers",
             Self::UpdateLog => "the update log",
             Self::ControlLog => "the control log",
-            Self::Witnesses => "the coordinators",
-            Self::WitnessDisks => "the coordinators' disks",
+            Self::Coordinators => "the coordinators",
         })
     }
 }
@@ -237,16 +229,14 @@ impl Prober {
 
     fn known(&self, replica: usize) -> Known {
         let latest = self.reader.latest_of(replica);
-        let objection = self.reader.objection_of_witnesses();
-        let found_loss = if let Some(Objection::Halted(reason)) = &objection { Some(reason.clone()) } else { None };
+        let doubt = self.reader.0.check.doubt();
+        let found_loss = if let Some(Doubt::Halted(reason)) = &doubt { Some(reason.clone()) } else { None };
         self.reader.control().read(|state| Known {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
             claimed: state.replica(replica).epoch.clone(),
             halted: state.halt_of(replica).map(|halt| halt.reason.clone()).or(found_loss),
-            lacks_witnesses: objection.as_ref().is_some_and(|it| *it != Objection::NoRoom),
-            do_witnesses_lack_room: objection == Some(Objection::NoRoom),
-            has_confirmed_logs: self.reader.has_confirmed_logs(),
+            has_confirmed_logs: doubt.is_none(),
             is_disputed: state.replica(replica).dispute.is_some(),
             control_position: state.position(),
         })
@@ -257,7 +247,7 @@ impl Prober {
         loop {
             let outcome = probe(self.reader.control().host(), log).await;
             let reach = match outcome {
-                _ if self.reader.has_foreign_logs() => Reach::CutOff,
+                _ if self.reader.0.check.doubt() == Some(Doubt::Foreign) => Reach::CutOff,
                 Ok(end) => Reach::EndsAt(end),
                 // Failing both before and after a worker's success is what tells this from an outage that just ended.
                 Err(_) => last_failure,

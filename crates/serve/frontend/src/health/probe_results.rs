@@ -25,9 +25,7 @@ pub(super) struct Known {
     pub claimed: Option<Arc<Epoch>>,
     pub halted: Option<String>,
     pub is_disputed: bool,
-    pub lacks_witnesses: bool,
-    pub do_witnesses_lack_room: bool,
-    /// Until the witnesses have confirmed its logs, a gateway takes no write and answers no read without a floor.
+    /// Until the coordinators have confirmed its logs, a gateway takes no write and answers no read without a floor.
     pub has_confirmed_logs: bool,
     pub control_position: Position,
 }
@@ -106,7 +104,7 @@ impl ProbeResults {
         let logs = [(Dependency::UpdateLog, self.updates.last), (Dependency::ControlLog, self.control.last)];
         let log_that_is = |reach| logs.iter().find(|(_, last)| *last == Some(reach)).map(|&(log, _)| log);
         if log_that_is(Reach::Isolated).is_some() {
-            return Health::CutOff(Dependency::Witnesses);
+            return Health::CutOff(Dependency::Coordinators);
         }
         // A log may answer questions, and yet not send its records.
         let is_control_log_unread =
@@ -129,14 +127,10 @@ impl ProbeResults {
             Health::LogDown(log)
         } else if let Some((name, why)) = worker_probe.and_then(|probe| probe.first_down.clone()) {
             Health::WorkerDown { name, why }
-        } else if known.lacks_witnesses {
-            Health::LogDown(Dependency::Witnesses)
         } else if behind > LAG_MAX {
             Health::Stale(behind)
         } else if !known.has_confirmed_logs {
             Health::Starting
-        } else if known.do_witnesses_lack_room {
-            Health::LogDown(Dependency::WitnessDisks)
         } else if epochs >= UNSTABLE_EPOCHS {
             Health::Unstable { epochs, reason: reason() }
         } else {
@@ -188,8 +182,6 @@ mod tests {
             claimed: Some(epoch(1)),
             halted: None,
             is_disputed: false,
-            lacks_witnesses: false,
-            do_witnesses_lack_room: false,
             has_confirmed_logs: true,
             control_position: 20,
         }
@@ -215,11 +207,9 @@ mod tests {
     }
 
     #[test]
-    fn a_gateway_is_not_running_until_the_witnesses_have_confirmed_its_logs() {
+    fn a_gateway_is_not_running_until_the_coordinators_have_confirmed_its_logs() {
         let (results, unconfirmed) = (ProbeResults::default(), Known { has_confirmed_logs: false, ..running() });
         assert_eq!(results.judge(&unconfirmed, SECOND), Health::Starting);
-        let without_witnesses = Known { lacks_witnesses: true, ..unconfirmed };
-        assert_eq!(results.judge(&without_witnesses, SECOND), Health::LogDown(Dependency::Witnesses));
     }
 
     #[test]

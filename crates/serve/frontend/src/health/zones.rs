@@ -4,9 +4,6 @@ use std::collections::BTreeSet;
 
 use tidewater_cluster::control::Control;
 use tidewater_host::{LogControllers, LogCopies};
-use tidewater_protocol::control::ControlState;
-use tidewater_protocol::messages::to_coordinator;
-use tidewater_protocol::rpc::ask_all;
 
 use super::PROBE_LIMIT;
 
@@ -34,8 +31,6 @@ pub enum ZoneHarm {
     StopsLogs,
     #[error("writes would stop, as too few of Kafka's controllers answer elsewhere")]
     StopsControllers,
-    #[error("writes would stop, as too few coordinators answer elsewhere")]
-    StopsWitnesses,
     #[error("results would stand still until a recovery, as no replica is in step wholly elsewhere")]
     StopsResults,
 }
@@ -47,17 +42,13 @@ pub(super) struct ZoneLayout {
     logs: Vec<LogCopies>,
     /// Whether the coordinators keep the logs, so that there are no controllers.
     has_seats: bool,
-    witnesses_listed: usize,
-    /// Of each witness that answers.
-    witnesses: Vec<Zone>,
     /// Of the workers of each replica that is in step and serves readers.
     replicas: Vec<BTreeSet<Zone>>,
 }
 
 impl ZoneLayout {
     pub(super) async fn probe(control: &Control, has_seats: bool) -> Self {
-        let (host, listed) = (control.host(), control.read(ControlState::witnesses));
-        let witnesses = ask_all(host, &listed, &to_coordinator::Zone {}, PROBE_LIMIT).await;
+        let host = control.host();
         let mut logs = Vec::new();
         for log in [&host.updates, &host.control] {
             let unknown = || LogCopies { zones: vec![None], required: 1, controllers: None };
@@ -69,18 +60,12 @@ impl ZoneLayout {
                 .filter(|epoch| !state.replica(epoch.replica).is_shadow() && state.is_in_step(epoch.replica));
             serving.map(|epoch| epoch.members.iter().map(|member| member.zone.clone()).collect()).collect()
         });
-        Self {
-            logs,
-            has_seats,
-            witnesses_listed: listed.len(),
-            witnesses: witnesses.into_iter().flatten().collect(),
-            replicas,
-        }
+        Self { logs, has_seats, replicas }
     }
 
     pub(super) fn losses(&self) -> Vec<ZoneLoss> {
         let of_logs = self.logs.iter().flat_map(|log| &log.zones);
-        let others = of_logs.chain(&self.witnesses).chain(self.replicas.iter().flatten()).cloned();
+        let others = of_logs.chain(self.replicas.iter().flatten()).cloned();
         let zones = BTreeSet::from_iter(self.controllers().flat_map(|it| it.zones.clone()).map(Some).chain(others));
         let mut unjudged = vec!["gateways", "the store"];
         if !self.has_seats && self.logs.iter().any(|log| log.required > 1 && log.controllers.is_none()) {
@@ -101,7 +86,6 @@ impl ZoneLayout {
             (ZoneHarm::LosesWrites, self.logs.iter().any(|log| log.zones.len() - left(&log.zones) >= log.required)),
             (ZoneHarm::StopsLogs, self.logs.iter().any(|log| left(&log.zones) < log.required)),
             (ZoneHarm::StopsControllers, self.controllers().any(are_too_few)),
-            (ZoneHarm::StopsWitnesses, left(&self.witnesses) < self.witnesses_listed.div_ceil(2)),
             (ZoneHarm::StopsResults, self.replicas.iter().all(|zones| zones.contains(lost))),
         ];
         harms.into_iter().filter_map(|(harm, follows)| follows.then_some(harm)).collect()
@@ -114,24 +98,22 @@ mod tests {
     use super::*;
 
     /// Each letter is a node's zone.
-    fn harms(copies: &str, witnesses: &str, replicas: &[&str]) -> Vec<Vec<ZoneHarm>> {
-        layout(copies, witnesses, replicas).losses().into_iter().map(|loss| loss.harms).collect()
+    fn harms(copies: &str, replicas: &[&str]) -> Vec<Vec<ZoneHarm>> {
+        layout(copies, replicas).losses().into_iter().map(|loss| loss.harms).collect()
     }
 
-    fn layout(copies: &str, witnesses: &str, replicas: &[&str]) -> ZoneLayout {
+    fn layout(copies: &str, replicas: &[&str]) -> ZoneLayout {
         let zones = |letters: &str| Vec::from_iter(letters.chars().map(|letter| Some(letter.to_string())));
         ZoneLayout {
             logs: vec![LogCopies { zones: zones(copies), required: 3, controllers: None }],
             has_seats: false,
-            witnesses_listed: 3,
-            witnesses: zones(witnesses),
             replicas: replicas.iter().map(|letters| BTreeSet::from_iter(zones(letters))).collect(),
         }
     }
 
     #[test]
     fn controllers_are_judged_if_their_zones_are_known_and_said_not_to_be_otherwise() {
-        let mut layout = layout("aabbc", "abc", &["a", "b"]);
+        let mut layout = layout("aabbc", &["a", "b"]);
         assert!(layout.losses().iter().all(|loss| loss.unjudged.contains(&"Kafka's controllers")));
         for (at_work, critical) in [("abc", ""), ("ab", "ab"), ("aab", "a"), ("add", "d"), ("", "abc")] {
             let zones = at_work.chars().map(String::from).collect();
@@ -144,10 +126,9 @@ mod tests {
 
     #[test]
     fn each_zone_is_charged_with_what_would_be_left_too_short() {
-        assert_eq!(harms("aabbc", "abc", &["a", "b"]), [[]; 3]);
-        assert_eq!(harms("aabc", "abc", &["a", "b"]), [vec![StopsLogs], vec![], vec![]]);
-        assert_eq!(harms("aaabc", "abc", &["a", "b"])[0], [LosesWrites, StopsLogs]);
-        assert_eq!(harms("aabbc", "ab", &["a", "b"]), [vec![StopsWitnesses], vec![StopsWitnesses], vec![]]);
-        assert_eq!(harms("aabbc", "abc", &["ab", "b"]), [vec![], vec![StopsResults], vec![]]);
+        assert_eq!(harms("aabbc", &["a", "b"]), [[]; 3]);
+        assert_eq!(harms("aabc", &["a", "b"]), [vec![StopsLogs], vec![], vec![]]);
+        assert_eq!(harms("aaabc", &["a", "b"])[0], [LosesWrites, StopsLogs]);
+        assert_eq!(harms("aabbc", &["ab", "b"]), [vec![], vec![StopsResults], vec![]]);
     }
 }

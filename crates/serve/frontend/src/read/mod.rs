@@ -26,10 +26,9 @@ use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Host, Semaphore, Task};
+use tidewater_host::{Host, LogError, Semaphore, Task};
 use tidewater_model::{Position, Superstep, Time, VertexId};
 use tidewater_programs::Row;
-use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{REPLICAS_MAX, SwitchOff};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::homes::RANKING_BUCKET;
@@ -47,7 +46,7 @@ use self::selector::ReplicaSelector;
 pub(crate) use self::view::{ReplicaView, View};
 use crate::clock::{ClusterClock, Present, WrongClock};
 use crate::limits::read::{PIN_REQUESTS_MAX, READ_LIMIT, READ_RETRY_PAUSE};
-use crate::write::{LogHandle, UnverifiedLogs};
+use crate::write::LogCheck;
 
 /// How recent an answer must be.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,7 +90,7 @@ pub enum ReadError {
     Unconfirmed,
     /// The end of a control log that is not the cluster's says nothing of what other gateways have shown.
     #[error("{0}. This read brought no min_superstep (0 takes whatever this gateway has)")]
-    UnverifiedLogs(#[from] UnverifiedLogs),
+    UnverifiedLogs(#[from] LogError),
     /// The workers that have the answer did not give it.
     #[error("the workers that hold these results cannot be reached, or are recovering")]
     Unavailable,
@@ -146,22 +145,14 @@ pub(crate) struct ReaderState {
     pub(crate) clock: Arc<ClusterClock>,
     lookups: Lookups,
     pin_requests: [Semaphore; REPLICAS_MAX],
-    /// Reads take no floor from a control log that the witnesses have not confirmed as the cluster's.
-    updates: LogHandle,
+    /// Reads take no floor from a control log that is not known to be the cluster's.
+    pub(crate) check: Arc<LogCheck>,
     common_floor: Arc<CommonFloor>,
     _tasks: [Task; 3],
 }
 
-/// What a reader follows in the background, with the tasks that keep it up to date.
-pub(crate) struct Followers {
-    selector: Arc<ReplicaSelector>,
-    clock: Arc<ClusterClock>,
-    common_floor: Arc<CommonFloor>,
-    tasks: [Task; 3],
-}
-
-impl Followers {
-    pub(crate) fn start(control: &Control) -> Self {
+impl Reader {
+    pub(crate) fn start(control: &Control, check: Arc<LogCheck>) -> Self {
         let host = control.host();
         let selector = Arc::new(ReplicaSelector::new(&host.runtime, control));
         let clock = Arc::new(ClusterClock::new(host, control));
@@ -170,52 +161,19 @@ impl Followers {
             let selector = Arc::clone(&selector);
             move || Some(selector.view().latest()?.into_summary().value.stream_time.time)
         };
-        let tasks = [
+        let _tasks = [
             Task::spawn(&*host.runtime, Arc::clone(&common_floor).keep_searching(control.clone())),
             Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&selector))),
             Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading(stream_time)),
         ];
-        Self { selector, clock, common_floor, tasks }
-    }
-}
-
-impl Reader {
-    pub(crate) fn new(control: Control, followers: Followers, updates: LogHandle) -> Self {
-        let Followers { selector, clock, common_floor, tasks: _tasks } = followers;
-        let host = control.host().clone();
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
-        let lookups = Lookups::new(&host);
-        Self(Arc::new(ReaderState {
-            host,
-            control,
-            selector,
-            clock,
-            lookups,
-            pin_requests,
-            updates,
-            common_floor,
-            _tasks,
-        }))
+        let (host, control, lookups) = (host.clone(), control.clone(), Lookups::new(host));
+        Self(Arc::new(ReaderState { host, control, selector, clock, lookups, pin_requests, check, common_floor, _tasks }))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
     pub fn control(&self) -> &Control {
         &self.0.control
-    }
-
-    /// Whether another node has shown that this one's logs are not the cluster's.
-    pub(crate) fn has_foreign_logs(&self) -> bool {
-        self.0.updates.log.is_foreign()
-    }
-
-    /// Whether the witnesses have confirmed that this node's logs are the cluster's.
-    pub(crate) fn has_confirmed_logs(&self) -> bool {
-        self.0.updates.log.is_own()
-    }
-
-    /// Why the witnesses would not anchor a write just now, if they would not.
-    pub(crate) fn objection_of_witnesses(&self) -> Option<Objection> {
-        self.0.updates.log.objection()
     }
 
     /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may
@@ -252,12 +210,11 @@ impl Reader {
 
     /// That floor alone. It is looked for even if `wait` leaves no time for that.
     pub async fn common_floor(&self, wait: Duration) -> Result<Superstep, ReadError> {
-        let ReaderState { host, common_floor, updates, .. } = &*self.0;
+        let ReaderState { host, common_floor, check, .. } = &*self.0;
         let limit = wait.max(READ_LIMIT);
-        let (floor, vouching) =
-            join(host.runtime.within(limit, common_floor.find()), updates.log.ensure_own(limit)).await;
+        let (floor, checked) = join(host.runtime.within(limit, common_floor.find()), check.await_sound(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
-        vouching?;
+        checked?;
         Ok(floor)
     }
 

@@ -1,34 +1,27 @@
 //! Writing, for a gateway: records to the update log, and imports' chunks to the store.
 //!
-//! An append passes through these wrappers, outermost first. Other roles use the last two as well, which come with the
-//! [`Control`].
-//!
-//! 1. `WitnessedLog` holds the acknowledgement back until a majority of the witnesses has anchored the record.
-//! 2. [`with_whole_log`](tidewater_cluster::log::with_whole_log) shifts the positions of a restored cluster.
-//! 3. [`Appends`](tidewater_cluster::log::Appends) notes whether the append failed, for the gateway's health.
+//! An append is durable once the log has answered it. On its way, [`with_whole_log`](tidewater_cluster::log::with_whole_log)
+//! shifts the positions of a restored cluster, and [`Appends`](tidewater_cluster::log::Appends) notes whether it failed.
 
 mod backlog;
-mod last_write;
+mod log_check;
 mod outcomes;
-mod witnessed_log;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::WitnessedEnds;
-use tidewater_cluster::quorum::await_majority;
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Log, LogError, Store, StoreError, Task};
+use tidewater_host::{Log, LogError, LogName, Semaphore, Store, StoreError};
 use tidewater_model::{BulkChunk, Position, Record, Time};
-use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::error::ControlError;
+use tidewater_protocol::log_fault::trial;
 use tidewater_protocol::record_id::RecordId;
 
 pub use self::backlog::Drain;
+pub(crate) use self::log_check::{Doubt, LogCheck};
 pub use self::outcomes::{OutcomeUnknown, Outcomes, ReadSources};
-pub use self::witnessed_log::UnverifiedLogs;
-use self::witnessed_log::WitnessedLog;
+use crate::limits::write::{CHECK_LIMIT, LOOK_UP_LIMIT, LOOK_UPS_MAX};
 
 /// One gateway's way of writing. What it acknowledges outlasts the loss of any one machine.
 ///
@@ -53,56 +46,38 @@ pub struct Writer(Arc<WriterState>);
 struct WriterState {
     control: Control,
     store: SharedStore,
-    updates: LogHandle,
-}
-
-/// The witnessed log, with the task that runs it for as long as a reader or writer holds it.
-#[derive(Clone)]
-pub(crate) struct LogHandle {
-    pub(crate) log: Arc<WitnessedLog>,
-    _task: Arc<Task>,
+    check: Arc<LogCheck>,
+    look_ups: Semaphore,
 }
 
 impl Writer {
-    pub(crate) fn start(control: &Control) -> Self {
-        let host = control.host();
-        let store = SharedStore::following(host, control);
-        let (log, queue) = WitnessedLog::new(control);
-        let log = Arc::new(log);
-        let running = Arc::clone(&log);
-        // The control log remembers a failure, and the gateway ends on it.
-        let _task = Arc::new(Task::spawn(&*host.runtime, async move { drop(running.run(queue).await) }));
-        Self(Arc::new(WriterState { control: control.clone(), store, updates: LogHandle { log, _task } }))
+    pub(crate) fn new(control: &Control, check: Arc<LogCheck>) -> Self {
+        let (store, look_ups) = (SharedStore::following(control.host(), control), Semaphore::new(LOOK_UPS_MAX));
+        Self(Arc::new(WriterState { control: control.clone(), store, check, look_ups }))
     }
 
-    pub(crate) fn log_handle(&self) -> LogHandle {
-        self.0.updates.clone()
-    }
-
-    /// Logs an encoded record, and returns its position once a majority of the witnesses has anchored it.
+    /// Logs an encoded record, and returns its position once it is durable.
     pub async fn append(&self, record: Bytes) -> Result<Position, LogError> {
-        self.0.updates.log.append(record).await
+        self.0.check.await_sound(CHECK_LIMIT).await?;
+        let position = self.log().append(record.clone()).await?;
+        self.0.check.note_write(RecordId::new(position, &record));
+        Ok(position)
     }
 
-    /// The update log, for code that takes any log. Its appends are those of [`Writer::append`].
+    /// The update log, for code that takes any log.
     pub fn log(&self) -> &dyn Log {
-        &*self.0.updates.log
+        &*self.0.control.host().updates
     }
 
-    /// How far the logs go, by the word of most witnesses. It fails within seconds if they do not give it.
-    pub async fn witnessed_ends(&self) -> Result<WitnessedEnds, LogError> {
-        self.0.updates.log.witnessed_ends().await
+    /// A position at or after every write that any gateway has acknowledged.
+    pub async fn confirmed_end(&self) -> Result<Position, LogError> {
+        self.0.check.await_sound(CHECK_LIMIT).await?;
+        self.log().proven_end(trial(LogName::Updates)).await
     }
 
-    /// How many losses of the update log had been accepted by the time of the last acknowledged append, or later.
-    pub fn losses_accepted(&self) -> usize {
-        let witnessed = self.0.updates.log.last_write().map_or(0, |anchors| anchors.losses_accepted);
-        witnessed.max(self.0.control.read(|state| state.lost_writes().accepted_count()))
-    }
-
-    /// Fails if the witnesses have said that this gateway's logs are not the cluster's.
-    pub fn ensure_not_foreign(&self) -> Result<(), UnverifiedLogs> {
-        if self.0.updates.log.is_foreign() { Err(UnverifiedLogs::Foreign) } else { Ok(()) }
+    /// Whether the coordinators have said that this gateway's logs are not the cluster's.
+    pub fn has_foreign_logs(&self) -> bool {
+        self.0.check.doubt() == Some(Doubt::Foreign)
     }
 
     /// The control log, which takes operators' orders, and says which chunks are kept.
@@ -110,20 +85,19 @@ impl Writer {
         &self.0.control
     }
 
-    /// Logs a move of stream time. No client is told of it, so it does not wait for the witnesses.
+    /// Logs a move of stream time.
     pub(crate) async fn advance_stream_time(&self, time: Time) -> Result<(), LogError> {
-        self.0.control.host().updates.append(Record::Advance(time).encode()).await.map(drop)
+        self.append(Record::Advance(time).encode()).await.map(drop)
     }
 
     /// Whether the update log has this very record, at a position that some superstep has reached.
     pub async fn has_record(&self, record: RecordId) -> Result<bool, LogError> {
-        self.0.updates.log.contains(record).await
-    }
-
-    /// Waits until a majority of the witnesses has anchored all that this gateway has read of the control log, as it has
-    /// any order that was given through it. Returns false if they have another log.
-    pub async fn await_anchored_orders(&self) -> bool {
-        await_majority(&self.0.control, Motion::on_control(self.0.control.last_record(), Depth::Disk)).await.is_ok()
+        let reading = async {
+            let _permit = self.0.look_ups.acquire().await;
+            record.is_in(self.log()).await
+        };
+        let outcome = self.0.control.host().runtime.within(LOOK_UP_LIMIT, reading).await;
+        outcome.unwrap_or_else(|| Err(LogError::Unavailable(format!("it does not give position {}", record.position))))
     }
 
     /// The store, for imports. What is put there is in the store that the workers read.

@@ -2,7 +2,7 @@
 //!
 //! That depends on every record before it, through whichever gateway. The leader knows, but only at its next superstep,
 //! and writes must go on while it is down. So a gateway takes a copy of the [`Sources`] once, from the leader or else from
-//! a checkpoint, and from then on follows the log with it. It reads a record while the witnesses read and sync that, so an acknowledgement is no later.
+//! a checkpoint, and from then on follows the log with it.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -1,12 +1,12 @@
 //! A gateway's connection to its cluster, through which all reads and writes go.
 
-pub mod anchored;
 pub mod arrivals;
 pub mod backups_begun;
 pub mod entries;
 pub mod exported_log;
 pub mod health;
-mod log_ends;
+pub mod named_writes;
+pub mod orders;
 pub mod replicas;
 mod seats;
 
@@ -15,13 +15,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
+use tidewater_cluster::control::Control;
 use tidewater_cluster::store::SharedStore;
 use tidewater_frontend::{
     Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, ReadSources, Reader, Screener,
     ScreeningFigures, Writer,
 };
 use tidewater_host::{Host, Log};
-use tidewater_model::{ClusterId, Time};
+use tidewater_model::{ClusterId, Position, Time};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::results::{Layout, Summary};
@@ -91,6 +92,19 @@ impl Cluster {
     /// Only the control log knows where its positions begin, so this waits for a gateway that is just starting.
     pub async fn update_log(&self) -> Result<&dyn Log, Refusal> {
         Ok(self.writer(START_WAIT).await?.log())
+    }
+
+    /// A position at or after every write that any gateway has acknowledged. Every answer that a client takes as final
+    /// rests on it: a backup, a list, or a refusal other than 503.
+    pub async fn confirmed_end(&self) -> Result<Position, Refusal> {
+        Ok(self.writer(START_WAIT).await?.confirmed_end().await?)
+    }
+
+    /// Waits until this gateway has read all that the control log had when this was called.
+    pub async fn current_control(&self) -> Result<&Control, Refusal> {
+        let reader = self.reader(START_WAIT).await?;
+        reader.common_floor(START_WAIT).await.map_err(|_| Refusal::unavailable("the control log does not answer"))?;
+        Ok(reader.control())
     }
 
     pub fn control_log(&self) -> &dyn Log {

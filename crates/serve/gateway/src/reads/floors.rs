@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tidewater_api::Wanted;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::{ensure_logged, named_write};
+use crate::cluster::named_writes::{ensure_logged, named_write};
 use crate::http::Query;
 use crate::limits::{FLOOR_WAIT_MIN, WAIT_MAX};
 use crate::refusal::Refusal;

@@ -13,7 +13,7 @@ use tidewater_model::Omission;
 use tidewater_protocol::control::ControlState;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::order_in_time;
+use crate::cluster::orders::order_in_time;
 use crate::http::Upload;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;

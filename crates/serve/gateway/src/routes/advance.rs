@@ -10,7 +10,7 @@ use tidewater_cluster::control::Control;
 use tidewater_model::Until;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::order_in_time;
+use crate::cluster::orders::order_in_time;
 use crate::http::Upload;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;

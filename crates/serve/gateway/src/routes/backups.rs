@@ -16,13 +16,14 @@ use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::Record;
 use tidewater_past::{case, snapshot};
+use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::log::caught_up;
-use crate::cluster::anchored::in_time;
+use crate::cluster::orders::in_time;
 use crate::cluster::{Cluster, START_WAIT, backups_begun};
 use crate::http::{Query, Upload};
 use crate::limits::ORDER_LIMIT;
@@ -48,13 +49,17 @@ pub async fn hold(
     body: Upload,
 ) -> Result<Response, Refusal> {
     let Hold { id, mark_end } = body.json(&headers).await?;
-    let witnessed = OptionFuture::from(mark_end.then(|| cluster.catch_up_with_witnesses())).await.transpose()?;
+    let mut confirmed = 0;
+    if mark_end {
+        cluster.current_control().await?;
+        confirmed = cluster.confirmed_end().await?;
+    }
     let control = caught_up(&cluster).await?;
     let not_started = || Refusal::unavailable("the cluster has not started");
     control.read(|state| state.cluster_settings()).ok_or_else(not_started)?;
     let marker = if mark_end { Some(writes.admit_order(&caller, &Record::Advance(0)).await?) } else { None };
-    // A full disk calls for a backup, so neither append is insisted on. The witnesses have said how far the backup must
-    // go, and an object that is collected for want of the hold fails it.
+    // A full disk calls for a backup, so neither append is insisted on. The voters have said how far the backup must go,
+    // and an object that is collected for want of the hold fails it.
     if in_time(control.hold(id)).await == Ok(false) {
         return Err(Refusal::busy("too many backups and verifications are under way"));
     }
@@ -63,9 +68,8 @@ pub async fn hold(
         Some(Ok(position)) => position,
         _ => cluster.update_log().await?.end_hint().await?,
     };
-    let witnessed = witnessed.unwrap_or_default().updates;
     let (held, declared, choices) =
-        control.read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.choices()));
+        control.read(|state| (state.held(id, readable.max(confirmed)), state.declared(), state.choices()));
     let mut held = held.ok_or_else(not_started)?;
     let mut backups_begun = BackupsBegun::default();
     if mark_end {
@@ -80,7 +84,7 @@ pub async fn hold(
     let answer = HoldAnswer {
         held,
         disputed,
-        vouched: Vouched { declared, witnessed },
+        vouched: Vouched { declared, witnessed: LogRange::empty(confirmed) },
         backups_begun,
         choices,
         rules: control.read(|state| state.rules().clone()),

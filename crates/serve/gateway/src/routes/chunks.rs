@@ -23,7 +23,7 @@ use tidewater_protocol::sources::Intent;
 use utoipa::IntoParams;
 
 use super::writes::{TrustTimes, acknowledgement};
-use crate::cluster::anchored::in_time;
+use crate::cluster::orders::in_time;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, offload};
 use crate::limits::CHUNK_BODY;

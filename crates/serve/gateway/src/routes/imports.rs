@@ -92,7 +92,7 @@ pub async fn saved(
         return Ok(Json(ImportsSaved::default()));
     }
     cluster.ensure_running()?;
-    let logged = writer.witnessed_ends().await?.updates.until;
+    let logged = writer.confirmed_end().await?;
     Ok(Json(ImportsSaved { logged, saved: writer.control().read(ControlState::carried_cutoff) }))
 }
 

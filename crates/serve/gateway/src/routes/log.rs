@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::cluster::anchored::in_time;
+use crate::cluster::orders::in_time;
 use crate::cluster::entries::next_entry;
 use crate::cluster::exported_log::ExportedLog;
 use crate::http::Query;
@@ -94,9 +94,11 @@ pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Re
     Ok(Json(LogEnd { position: end.max(declared), window_s: settings.window }))
 }
 
-/// The control log as far as this gateway can read it. It waits for no witness, so that what is left of a log can be saved.
+/// The control log as far as this gateway can read it. It waits for no quorum, so that what is left of a log can be saved.
 pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
-    cluster.writer(Wanted::LATEST.wait()).await?.ensure_not_foreign().map_err(Refusal::unavailable)?;
+    if cluster.writer(Wanted::LATEST.wait()).await?.has_foreign_logs() {
+        return Err(Refusal::unavailable("this gateway's logs are not the cluster's: they are an old copy, or have gone back"));
+    }
     let (control, end) =
         (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end_hint().await?);
     in_time(control.until(|state| (state.position() >= end).then_some(()))).await?;

@@ -41,7 +41,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::dispatcher::Dispatcher;
-use crate::cluster::{anchored, arrivals};
+use crate::cluster::{arrivals, orders};
 use crate::http::background;
 use crate::http::parameters;
 use crate::refusal::Refusal;
@@ -102,7 +102,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
     let rules = OpenApiRouter::new()
         .routes(routes!(rules::create))
         .routes(routes!(rules::remove))
-        .route_layer(from_fn_with_state(state.clone(), anchored::await_order))
+        .route_layer(from_fn_with_state(state.clone(), orders::await_order))
         .route_layer(needs(Role::Analyst))
         .route_layer(map_request_with_state(state.clone(), arrivals::note));
     // A batch with calls in it needs a writer, which only its handler can tell.
@@ -133,7 +133,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(shadows::stop))
         .routes(routes!(shadows::promote))
         .routes(routes!(shadows::trust))
-        .route_layer(from_fn_with_state(state.clone(), anchored::await_order));
+        .route_layer(from_fn_with_state(state.clone(), orders::await_order));
     let admins = OpenApiRouter::new()
         .merge(orders)
         .routes(routes!(log::log))

@@ -24,7 +24,7 @@ use tidewater_records::Numbering;
 use super::query::memory;
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::cluster::anchored::{in_time, order_in_time};
+use crate::cluster::orders::{in_time, order_in_time};
 use crate::http::Upload;
 use crate::limits::{FEED_COST, ORDER_LIMIT, QUERY_BODY, RULE_BYTES_MAX};
 use crate::reads::pins::{Moment, PinName, Pins, SharedPin};

@@ -16,7 +16,7 @@ use tidewater_protocol::control::{ControlState, Trial, TrialError};
 use tidewater_records::Numbering;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::{in_time, order_in_time};
+use crate::cluster::orders::{in_time, order_in_time};
 use crate::http::{Upload, offload};
 use crate::limits::{BATCH_BODY, ORDER_LIMIT};
 use crate::programs::ResolvePrograms;

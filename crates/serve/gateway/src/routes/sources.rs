@@ -109,8 +109,8 @@ pub async fn reserve(
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
     let logged =
         change_source(&writes, &caller, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
-    // The witnesses that anchored it may know of a loss that this gateway has yet to read of.
-    if cluster.writer(LEADER_LIMIT).await?.losses_accepted() != losses {
+    // A loss may have been accepted that this gateway has yet to read of.
+    if cluster.current_control().await?.read(|state| state.lost_writes().accepted_count()) != losses {
         return Err(Refusal::unavailable("the update log has lost writes meanwhile"));
     }
     Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))

@@ -12,7 +12,7 @@ use tidewater_protocol::sources::{Intent, Tally};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
-use crate::cluster::anchored;
+use crate::cluster::named_writes;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type};
 use crate::limits::{BATCH_BODY, INLINE_PARSE_BYTES_MAX};
@@ -111,7 +111,7 @@ pub async fn updates(
     writes.note_late(dates.late);
     let too_late_for_rules = writes.note_too_late(&recent_ends);
     Ok((
-        anchored::header_of(record),
+        named_writes::header_of(record),
         Json(BatchAcknowledgement { late: dates.late, too_late_for_rules, ..acknowledgement(position, tally) }),
     ))
 }

@@ -78,14 +78,14 @@ mod tests {
     #[test]
     fn each_trouble_is_one_outage_for_as_long_as_it_lasts_and_so_is_a_time_of_which_nothing_is_known() {
         let (stale, mut outages) = (|seconds| Health::Stale(Duration::from_secs(seconds)), Outages::default());
-        let no_witnesses = Health::LogDown(Dependency::Witnesses);
+        let no_log = Health::LogDown(Dependency::UpdateLog);
         let mut last = 0;
         outages.note_start(0);
         for (second, health) in [
             (1, Health::Starting),
             (2, Health::Running),
-            (3, no_witnesses.clone()),
-            (4, no_witnesses),
+            (3, no_log.clone()),
+            (4, no_log),
             (5, stale(6)),
             (6, stale(7)),
             (20, Health::Running),
@@ -95,7 +95,7 @@ mod tests {
         }
         let expected = [
             ("has started", 0, Some(2)),
-            ("too few coordinators", 3, Some(5)),
+            ("the update log does not answer", 3, Some(5)),
             ("waited 7 s", 5, Some(6)),
             ("stood still", 6, Some(20)),
             ("no worker", 21, None),

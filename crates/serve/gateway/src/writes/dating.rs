@@ -9,7 +9,7 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::sources::Intent;
 use tokio::time::timeout;
 
-use crate::cluster::anchored::in_time;
+use crate::cluster::orders::in_time;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::refusal::Refusal;
 

@@ -79,10 +79,6 @@ impl ReservedUse {
         if cluster.latest().is_some_and(|latest| seq < first_after(latest.stamp.cutoff)) {
             return Ok(());
         }
-        // One broker's word will do for taking a write, but not for refusing one.
-        if seq < first_after(cluster.update_log().await?.end_hint().await?) {
-            return Ok(());
-        }
         let first_future = first_after(cluster.confirmed_end().await?);
         if seq < first_future {
             return Ok(());

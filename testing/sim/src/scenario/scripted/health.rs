@@ -76,9 +76,6 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
             // The coordinators are witnesses still, but can replace nobody.
             let powerless = Fault::Mute(Parties::nodes(COORDINATORS), Parties::CONTROL);
             powerless.during(cluster, Fault::Stall(victim).during(cluster, writing)).await?;
-            let says_so = is(Health::LogDown(Dependency::Witnesses));
-            recovery(load).await?;
-            Fault::Freeze(COORDINATORS.into()).during(cluster, expect([&says_so, &says_so])).await?;
         }
         _ => {
             // The new epoch cannot end its recovery while one of its workers does not compute.

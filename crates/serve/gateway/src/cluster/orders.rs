@@ -1,58 +1,23 @@
-//! What the API tells of the witnesses' work: that an order is anchored, and that an acknowledged write is still logged.
+//! Operators' orders, and the time that a request may wait for the control log.
 
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderName, StatusCode};
+use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tidewater_api::{ORDERS_REVISION_HEADER, WRITE_HEADER, Wanted};
+use tidewater_api::ORDERS_REVISION_HEADER;
 use tidewater_cluster::control::Control;
-use tidewater_host::LogError;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::record_id::RecordId;
 
 use super::Cluster;
 use super::arrivals::{Arrival, outlast_pause};
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 
-/// The header by which an acknowledgement names its record.
-pub fn header_of(record: RecordId) -> [(HeaderName, String); 1] {
-    [(HeaderName::from_static(WRITE_HEADER), format!("{}-{:016x}", record.position, record.checksum))]
-}
-
-/// The write that a read has named in that header, if it has.
-pub fn named_write(headers: &HeaderMap) -> Result<Option<RecordId>, Refusal> {
-    let parse = |text: &str| {
-        let (position, checksum) = text.split_once('-')?;
-        let position = position.parse().ok().filter(|&position| position > 0)?;
-        Some(RecordId { position, checksum: u64::from_str_radix(checksum, 16).ok()? })
-    };
-    let wrong = || Refusal::malformed("the header Tidewater-Write must be as an acknowledgement gave it");
-    headers.get(WRITE_HEADER).map(|value| value.to_str().ok().and_then(parse).ok_or_else(wrong)).transpose()
-}
-
-/// Waits for a superstep that has reached this write, and refuses the read if the log has another record in its place.
-pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -> Result<Wanted, Refusal> {
-    let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(write.position), ..wanted };
-    cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    match cluster.writer(wanted.wait()).await?.has_record(write).await {
-        Ok(true) => Ok(wanted),
-        Ok(false) => Err(Refusal::new(
-            StatusCode::CONFLICT,
-            format!("the log has another record at position {}, so that write was lost; send it again", write.position),
-        )),
-        Err(error @ LogError::Trimmed(_)) => {
-            Err(Refusal::new(StatusCode::GONE, format!("{error}, so that write can no longer be checked")))
-        }
-        Err(error) => Err(error.into()),
-    }
-}
-
-/// Holds the answer to an operator's order back until a majority of the witnesses has anchored the order.
+/// Carries out an operator's order, unless a later one has overtaken it.
 ///
 /// The handler is given the [`Control`] to order through, which heeds the request's condition, or else its [`Arrival`].
 pub async fn await_order(
@@ -88,11 +53,6 @@ async fn carry_out(
         // An order that has left the revision as it was must overtake the earlier ones all the same.
         if control.read(ControlState::orders_revision) == revision {
             in_time(control.change_orders(|_| ())).await.map_err(Refusal::in_doubt)?;
-        }
-        let anchoring = cluster.writer(ORDER_LIMIT).await?.await_anchored_orders();
-        if tokio::time::timeout(ORDER_LIMIT, anchoring).await != Ok(true) {
-            let why = "the order is logged, but too few coordinators confirm it; try again";
-            return Err(Refusal::unavailable(why).in_doubt());
         }
         outlast_pause(cluster).await;
     }
