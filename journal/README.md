@@ -23,6 +23,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [s3-mismatches](s3-mismatches.md) | Five places where the store's code and S3 were said to differ, and which of them did |
 | [durability](durability.md) | Why Kafka keeps the copies, in one partition, and Tidewater has no consensus of its own |
 | [replicated-log](replicated-log.md) | Five voters on raft-rs in the place of Kafka: the rules for old and empty disks, their simulation, and 48 old bugs |
+| [without-witnesses](without-witnesses.md) | What took the witnesses' place, what is no longer noticed, making room in the seats, and a guard for each old bug |
 | [hosting-the-log](hosting-the-log.md) | Seats in the coordinators, founding, converting the old logs, compression, and the whole cluster on the new log |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |

@@ -1,5 +1,7 @@
 # Anchors: coordinators witness both logs
 
+The witnesses have since [been deleted](without-witnesses.md).
+
 ## The problem
 
 A log that loses its end looks like one that never had it. To tell the two apart, release 0.1.0 put a *receipt* for each write and a *milestone* for each superstep in the store.

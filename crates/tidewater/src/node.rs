@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site::SiteError;
 use tidewater_command::fatal::fatal;
-use tidewater_host::{Address, Host, Lanes, Log, LogName, MemoryWitnessDisk, Runtime};
+use tidewater_host::{Address, Host, Lanes, Log, LogName, Runtime};
 use tidewater_protocol::site::Site;
 use tidewater_quorum::Client;
 use tidewater_settings::{Endpoint, LogPlace, Security, Settings, required};
@@ -72,7 +72,6 @@ fn assemble(
         updates,
         control,
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
-        witness: Arc::new(MemoryWitnessDisk::default()),
         runtime,
         store,
     })

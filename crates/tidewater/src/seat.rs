@@ -21,7 +21,7 @@ use prometheus_client::registry::Registry;
 use tidewater_host::{Address, Host, LogName, Service};
 use tidewater_quorum::{Config, Status, Voter, is_for_voter};
 use tidewater_settings::Settings;
-use tidewater_storage::FolderDisk;
+use tidewater_storage::{CoordinatorFolder, FolderDisk};
 use tidewater_transport::{Server, TokioRuntime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -35,7 +35,7 @@ use tidewater_process::monitoring::{Readiness, gauge};
 /// A process that was killed a moment ago may let go of its port before its folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// On a small disk the margin and a segment are at most these parts of it. The margin is less than a witness's.
+/// On a small disk the margin and a segment are at most these parts of it.
 const MARGINS_PER_DISK_MIN: u64 = 8;
 const SEGMENTS_PER_DISK_MIN: u64 = 64;
 
@@ -181,6 +181,17 @@ fn trouble(status: &Status, has_past: bool) -> Option<String> {
               folder, run `tidewater convert`. If the disks are lost, put them back, or restore a backup"
             .into(),
     })
+}
+
+/// Opens a coordinator's `dir`. `None` if another process has it, and does not let go soon.
+pub async fn lock_dir(dir: &Path) -> Result<Option<CoordinatorFolder>> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match CoordinatorFolder::open(dir)? {
+            None if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            folder => return Ok(folder),
+        }
+    }
 }
 
 /// Opens a seat's folder, unless another process keeps it.

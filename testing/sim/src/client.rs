@@ -51,8 +51,7 @@ pub(crate) async fn write_dated(
     loop {
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
-            && let Some(acknowledgement) =
-                append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.frontend, write, dating).await
+            && let Some(acknowledgement) = append(&process.host(&gateway.disk), gateway.frontend, write, dating).await
         {
             let position = acknowledgement.position;
             let record = RecordId::new(position, &acknowledgement.payload);
@@ -91,7 +90,7 @@ async fn append(
 }
 
 pub(crate) fn operator_host(cluster: &Cluster) -> Host {
-    Process::new(&cluster.world, OPERATOR).host(&Arc::default(), &Arc::default())
+    Process::new(&cluster.world, OPERATOR).host(&Arc::default())
 }
 
 /// Gives orders, as an operator does.

@@ -22,7 +22,7 @@ use crate::history::History;
 use crate::poll::Poll;
 use crate::setup::Setup;
 use crate::shuffler::Shuffler;
-use crate::world::{Bucket, Process, SimDisk, World};
+use crate::world::{Bucket, Process, World};
 
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MEMORY_LIMIT: u64 = 1 << 30;
@@ -48,7 +48,6 @@ pub(crate) struct Node {
     /// The replica that a worker is started for.
     pub replica: usize,
     pub disk: Arc<Bucket>,
-    pub witness_disk: Arc<SimDisk>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
     /// The node whose name a worker has instead of its own.
@@ -107,7 +106,6 @@ impl Cluster {
             machine,
             replica,
             disk: Arc::default(),
-            witness_disk: Arc::default(),
             is_misaddressed: false,
             namesake: None,
             flaw: Arc::default(),
@@ -182,10 +180,9 @@ impl Cluster {
 
     /// Starts a node, unless it is running.
     pub(crate) fn boot(self: &Arc<Self>, number: usize) {
-        let Node { role, disk, witness_disk, process: None, .. } = self.node(number) else { return };
+        let Node { role, disk, process: None, .. } = self.node(number) else { return };
         let process = Process::new(&self.world, number);
-        let host = process.host(&disk, &witness_disk);
-        witness_disk.at_last_start.replace_with(witness_disk.contents.clone());
+        let host = process.host(&disk);
         match role {
             Role::Coordinator => self.boot_coordinator(number, &process, host),
             Role::Gateway => self.boot_gateway(number, &process, host),
@@ -268,19 +265,12 @@ impl Cluster {
         let listed = self.coordinators().into_iter().filter(|_| are_coordinators_told);
         let coordinators = listed.map(|node| self::address(node, 0).to_string()).collect();
         let site = Site { coordinators, store: String::new() };
-        let coordinator = Coordinator::new(host.clone(), config.clone()).accepting_loss(self.is_loss_accepted());
+        let coordinator = Coordinator::new(host.clone(), config.clone());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
             let Err(error) = coordinator.at_site(site).run().await;
             tracing::error!("a coordinator has stopped: {error}");
         });
-    }
-
-    /// The operator's word is given only while most disks are lost, so that no lesser fault can depend on it.
-    fn is_loss_accepted(&self) -> bool {
-        let coordinators = self.coordinators();
-        let lost = coordinators.iter().filter(|&&node| !self.node(node).witness_disk.has_anchors()).count();
-        self.setup.lock().accepts_lost_disks && lost > coordinators.len() / 2
     }
 
     fn boot_gateway(self: &Arc<Self>, number: usize, process: &Process, host: Host) {

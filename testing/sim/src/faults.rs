@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use futures::future::{BoxFuture, Either, LocalBoxFuture, join, join_all, select}
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::route::Route;
 
-use crate::checks::{DAMAGED_WITNESSES, HINDERED_COORDINATORS};
+use crate::checks::HINDERED_COORDINATORS;
 use crate::client;
 use crate::cluster::{Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::{Setup, pick};
@@ -321,18 +320,6 @@ fn crash(cluster: &Cluster, node: usize, fate: Disk) {
         Disk::Stale => disk.roll_back(&mut rng),
         Disk::Corrupt => (0..rng.usize(1..10)).for_each(|_| damage_one(&disk, &mut rng)),
     }
-    let witness_disk = cluster.node(node).witness_disk;
-    match fate {
-        Disk::Intact => {}
-        Disk::Lost => witness_disk.empty(),
-        Disk::Stale => witness_disk.contents.replace_with(witness_disk.at_last_start.clone()),
-        Disk::Corrupt => damage_witness(cluster, node),
-    }
-}
-
-pub(crate) fn damage_witness(cluster: &Cluster, node: usize) {
-    cluster.world.observer.count(DAMAGED_WITNESSES, cluster.coordinators().contains(&node));
-    cluster.node(node).witness_disk.is_damaged.store(true, Ordering::Relaxed);
 }
 
 /// Once the log is trimmed, checkpoints are the only copy. All that is promised then is to outlive one bad object.

@@ -25,8 +25,6 @@ pub(crate) struct Setup {
     pub coordinators: usize,
     /// Whether the coordinators' own settings list them, and not only the workers'.
     pub are_coordinators_told: bool,
-    /// Whether an operator accepts the loss when most coordinators have lost their disks.
-    pub accepts_lost_disks: bool,
     /// Nodes are dealt out among them in turn.
     pub machines: usize,
     pub settings: Settings,
@@ -65,7 +63,6 @@ impl Setup {
             spares,
             coordinators: 2,
             are_coordinators_told: true,
-            accepts_lost_disks: true,
             machines: rng.usize(2..=workers + 2),
             settings,
             is_shuffled,

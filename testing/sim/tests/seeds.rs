@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::process::Command;
 use std::sync::Mutex;
 
-use clap::ValueEnum;
 use tidewater_sim::{LogKind, Scenario};
 use tidewater_worker::CoreKind;
 
@@ -12,17 +11,30 @@ use tidewater_worker::CoreKind;
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
     passes_on_lanes(scenario, seeds, reached);
     passes_on(CoreKind::Paged, LogKind::Model, scenario, few_of(seeds), &[]);
+    some_pass_on_seats(CoreKind::Lanes, scenario, seeds);
 }
 
 /// The other way round, for what only the paged core does, or does in its own way.
 fn passes_on_paged(scenario: Scenario, seeds: u64, reached: &[&str]) {
     passes_on(CoreKind::Paged, LogKind::Model, scenario, seeds, reached);
     passes_on_lanes(scenario, few_of(seeds), &[]);
+    some_pass_on_seats(CoreKind::Paged, scenario, seeds);
+}
+
+/// One seed in a hundred runs on the real log too, or as many as `SEATS_PERCENT` says.
+fn some_pass_on_seats(core: CoreKind, scenario: Scenario, seeds: u64) {
+    if !scenario.needs_seats() {
+        passes_on(core, LogKind::Replicated, scenario, share_of(seeds, "SEATS_PERCENT", 1), &[]);
+    }
 }
 
 /// Three in a hundred, or as many as `OTHER_CORE_PERCENT` says.
 fn few_of(seeds: u64) -> u64 {
-    let percent: u64 = std::env::var("OTHER_CORE_PERCENT").map_or(3, |text| text.parse().expect("a number"));
+    share_of(seeds, "OTHER_CORE_PERCENT", 3)
+}
+
+fn share_of(seeds: u64, variable: &str, default_percent: u64) -> u64 {
+    let percent: u64 = std::env::var(variable).map_or(default_percent, |text| text.parse().expect("a number"));
     (seeds * percent).div_ceil(100)
 }
 
@@ -215,7 +227,7 @@ fn a_change_of_workers_never_takes_down_the_last_replica_in_step() {
 }
 
 #[test]
-fn only_an_operator_changes_the_settings_or_the_witnesses() {
+fn only_an_operator_changes_the_settings_or_the_coordinators() {
     passes(Scenario::StaleSettings, 15, &[]);
     passes(Scenario::ReturningCoordinator, 10, &[]);
 }
@@ -601,44 +613,20 @@ fn a_read_does_not_go_back_at_a_gateway_on_a_copy_of_the_logs() {
 }
 
 #[test]
-fn the_loss_of_a_write_is_noticed_however_young_it_was() {
-    passes(Scenario::LostYoungWrite, 20, &[]);
+fn the_youngest_write_and_superstep_outlive_a_power_cut_without_the_store_though_seats_forget_them() {
+    passes(Scenario::OldSeat, 6, &[]);
+    passes(Scenario::EmptySeat, 4, &[]);
+    passes(Scenario::TwoOldSeats, 6, &[]);
 }
 
 #[test]
-fn the_loss_of_the_last_superstep_is_noticed_without_any_workers_disk() {
-    passes(Scenario::ShortRollback, 20, &[]);
+fn seats_of_which_most_have_lost_their_disks_wait_for_an_operator() {
+    passes(Scenario::EmptiedSeats, 4, &[]);
 }
 
 #[test]
-fn supersteps_never_go_back_though_no_witness_of_the_last_is_left() {
+fn supersteps_never_go_back_though_nobody_remembers_the_last() {
     passes(Scenario::ForgottenSupersteps, 30, &[]);
-}
-
-#[test]
-fn the_loss_of_a_write_is_noticed_though_the_store_was_out_and_a_witness_forgot() {
-    let reached = ["losses with a forgetful witness"];
-    passes(Scenario::LostWriteWithoutStore, 30, &reached);
-}
-
-#[test]
-fn the_loss_of_the_last_superstep_is_noticed_without_the_store_or_the_leaders_disk() {
-    passes(Scenario::ShortRollbackWithoutStore, 20, &[]);
-}
-
-#[test]
-fn a_start_waits_for_a_majority_of_witnesses_and_then_notices_a_lost_write() {
-    passes(Scenario::AbsentWitnesses, 20, &["losses that only the store knew of"]);
-}
-
-#[test]
-fn a_witness_on_an_empty_disk_catches_up_before_it_votes() {
-    passes(Scenario::EmptyWitness, 10, &[]);
-}
-
-#[test]
-fn witnesses_of_which_most_have_lost_their_disks_wait_for_an_operator() {
-    passes(Scenario::ForgetfulWitnesses, 10, &[]);
 }
 
 #[test]
@@ -648,12 +636,7 @@ fn logs_that_a_rebuild_has_replaced_acknowledge_nothing_at_a_start_without_the_s
 
 #[test]
 fn coordinators_can_be_added_or_moved_and_still_notice_a_lost_write() {
-    passes(Scenario::ChangedWitnesses, 10, &[]);
-}
-
-#[test]
-fn a_list_of_coordinators_that_shrinks_while_one_is_down_hides_no_lost_write() {
-    passes(Scenario::FewerWitnesses, 10, &[]);
+    passes(Scenario::ChangedCoordinators, 10, &[]);
 }
 
 #[test]
@@ -672,11 +655,6 @@ fn a_later_write_does_not_hide_a_lost_one_while_the_workers_are_away() {
 }
 
 #[test]
-fn a_loss_halts_the_cluster_however_late_its_witness_returns() {
-    passes(Scenario::LateWitness, 20, &["losses behind a checkpoint"]);
-}
-
-#[test]
 fn a_loss_that_only_the_store_knows_of_halts_the_cluster_however_late_that_returns() {
     passes(Scenario::LateStore, 40, &["losses behind a checkpoint", "losses behind a restart"]);
 }
@@ -686,14 +664,9 @@ fn a_loss_that_only_the_writes_gateway_knows_of_halts_the_cluster() {
     let reached = [
         "losses that an idle gateway found",
         "losses that the next write found",
-        "losses from before all that the witnesses remember",
+        "losses that a frozen gateway found late",
     ];
     passes(Scenario::RememberingGateway, 15, &reached);
-}
-
-#[test]
-fn a_late_witness_halts_the_cluster_though_both_logs_went_back() {
-    passes(Scenario::LateWitnessOfBoth, 15, &[]);
 }
 
 #[test]
@@ -702,19 +675,14 @@ fn a_worker_that_can_read_neither_a_chunk_nor_its_copy_holds_nobody_up() {
 }
 
 #[test]
-fn writes_stop_short_of_full_witnesses_and_resume_once_the_store_is_mended() {
-    passes(Scenario::FullWitnesses, 12, &["fault: dead store", "full stores", "fault: damaged checkpoints"]);
+fn writes_stop_short_of_full_seats_and_resume_once_the_store_is_mended() {
+    passes(Scenario::FullSeats, 12, &["fault: dead store", "full stores", "fault: damaged checkpoints"]);
 }
 
 #[test]
-fn no_one_lost_replica_or_unfit_coordinator_fills_the_witnesses_or_stops_collection() {
-    let reached = ["coordinators without the store", "full coordinators", "replicas that stayed down"];
-    passes(Scenario::SparedWitnesses, 12, &reached);
-}
-
-#[test]
-fn a_witness_whose_disk_is_damaged_as_it_runs_copies_the_records_anew() {
-    passes(Scenario::DamagedWitnesses, 10, &[]);
+fn no_one_lost_replica_full_seat_or_unfit_coordinator_fills_the_others_or_stops_collection() {
+    let reached = ["coordinators without the store", "fault: voters' disks full", "replicas that stayed down"];
+    passes(Scenario::SparedSeats, 12, &reached);
 }
 
 #[test]
@@ -723,13 +691,13 @@ fn a_running_epoch_replaces_bases_that_the_store_has_lost() {
 }
 
 #[test]
-fn a_leader_that_reaches_only_a_deposed_broker_halts_nothing() {
-    passes(Scenario::DeposedBroker, 10, &["leaders that the witnesses overruled"]);
+fn a_leader_that_reaches_only_a_deposed_leader_of_the_log_halts_nothing() {
+    passes(Scenario::DeposedLeader, 10, &[]);
 }
 
 #[test]
-fn nothing_is_acknowledged_or_shown_while_most_witnesses_are_away() {
-    passes(Scenario::NoWitness, 10, &[]);
+fn nothing_is_acknowledged_or_shown_while_most_seats_are_away() {
+    passes(Scenario::NoQuorum, 4, &[]);
 }
 
 #[test]
@@ -745,11 +713,6 @@ fn a_gateway_on_a_copy_of_the_logs_acknowledges_nothing() {
 #[test]
 fn a_leader_on_other_logs_is_left_out_and_halts_nobody() {
     passes(Scenario::LeaderOnOtherLogs, 30, &["leaders that found their logs foreign"]);
-}
-
-#[test]
-fn a_coordinator_with_a_disk_from_another_history_stops_nobody() {
-    passes(Scenario::ForeignDisk, 20, &[]);
 }
 
 #[test]
@@ -881,20 +844,6 @@ fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
         &["repairs", "repairs that fell back", "pieces that were being copied"],
     );
     passes_on_lanes(Scenario::StormRepairs, 100, &["repairs", "repairs that fell back"]);
-}
-
-#[test]
-fn the_scenarios_that_lean_most_on_a_log_pass_on_the_replicated_one() {
-    use Scenario::*;
-    for scenario in [Calm, StrandedLeader, MuteGateway, CommonFloor, HiddenFloor, CutOffZone, FullLogs, ShortRollback] {
-        passes_with(LogKind::Replicated, scenario, 1, &[]);
-    }
-}
-
-#[test]
-#[ignore = "it takes five minutes"]
-fn every_scenario_passes_on_the_replicated_log() {
-    Scenario::value_variants().iter().for_each(|&scenario| passes_with(LogKind::Replicated, scenario, 1, &[]));
 }
 
 #[test]

@@ -8,6 +8,7 @@
 mod disk;
 mod lanes;
 mod log;
+mod log_name;
 mod memory;
 mod network;
 mod runtime;
@@ -15,20 +16,17 @@ mod semaphore;
 mod store;
 mod tasks;
 mod watched;
-mod witness;
 
 use std::sync::Arc;
 
 pub use disk::{Disk, DiskError};
 pub use lanes::{LANES_MAX, LaneRunner, Lanes, Mail, PhaseKind, Post};
 pub use log::{Entry, Log, LogControllers, LogCopies, LogError, LogReader, LogSeat, RECORD_BYTES_MAX};
+pub use log_name::{LogName, PerLog};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};
-pub use witness::{
-    Anchor, KeptRecords, LogName, MemoryWitnessDisk, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord,
-};
 
 pub use semaphore::{Semaphore, SemaphorePermit};
 pub use tasks::{RETRY_PAUSE, Task, race};
@@ -49,6 +47,4 @@ pub struct Host {
     pub store: Arc<dyn Store>,
     /// This node's own disk. It may come back old, empty or damaged.
     pub cache: Arc<dyn Store>,
-    /// A coordinator's copy of the logs. Other nodes leave it empty.
-    pub witness: Arc<dyn WitnessDisk>,
 }

@@ -44,7 +44,7 @@ pub trait Log: Send + Sync {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError>;
 
     /// The position of the last record, or 0, on one broker's word. A deposed broker answers too, so nothing final may
-    /// rest on this: only an append, or most witnesses, prove where the end is.
+    /// rest on this: only an append, or [`Log::proven_end`], tells where the end is.
     async fn end_hint(&self) -> Result<Position, LogError>;
 
     /// A position that is at or after every record which was durable before this call.
@@ -67,6 +67,11 @@ pub trait Log: Send + Sync {
     /// Where its copies are just now, if it can tell.
     async fn copies(&self) -> Option<LogCopies> {
         None
+    }
+
+    /// Whether some disk that keeps it will soon be full, unless it is trimmed.
+    async fn is_filling(&self) -> bool {
+        false
     }
 
     /// What each of its seats says of itself, if the cluster replicates it.

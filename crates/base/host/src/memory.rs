@@ -15,8 +15,7 @@ use futures::future::BoxFuture;
 use tidewater_model::Position;
 
 use crate::{
-    Address, Entry, Host, Log, LogError, LogReader, MemoryWitnessDisk, Network, Runtime, Service, Store, StoreError,
-    Unreachable,
+    Address, Entry, Host, Log, LogError, LogReader, Network, Runtime, Service, Store, StoreError, Unreachable,
 };
 
 /// A cluster's logs, store, network and clock, on one thread. Time passes only while every task is waiting.
@@ -53,7 +52,6 @@ impl MemoryCluster {
             control: Arc::new(self.control.clone()),
             store: self.store.clone(),
             cache: Arc::new(MemoryStore::default()),
-            witness: Arc::new(MemoryWitnessDisk::default()),
         }
     }
 

@@ -49,7 +49,7 @@ pub(crate) mod checkpoint_inventory {
 
     /// A large checkpoint has a hundred thousand objects, so it is listed this rarely.
     pub(crate) const PAUSE: Duration = Duration::from_secs(50);
-    /// How often the witnesses are asked how full their disks are.
+    /// How often the seats are asked how full their disks are.
     pub(crate) const ROOM_PAUSE: Duration = Duration::from_secs(1);
     /// A store may list a new object late.
     pub(crate) const LISTING_DELAY: Duration = Duration::from_secs(10);

@@ -1,6 +1,6 @@
 //! A log whose large records are compressed by whoever appends them.
 //!
-//! Positions and payloads are as without it, so no reader, witness or checksum can tell.
+//! Positions and payloads are as without it, so no reader or checksum can tell.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -84,6 +84,10 @@ impl Log for CompressedLog {
 
     async fn copies(&self) -> Option<LogCopies> {
         self.log.copies().await
+    }
+
+    async fn is_filling(&self) -> bool {
+        self.log.is_filling().await
     }
 
     async fn seats(&self) -> Option<Vec<LogSeat>> {

@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 
 pub use compressed::CompressedLog;
 pub use disk::FolderDisk;
-pub use folder::{FolderLog, FolderWitnessDisk};
+pub use folder::{CoordinatorFolder, FolderLog};
 pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
 pub use tidewater_host::RECORD_BYTES_MAX;

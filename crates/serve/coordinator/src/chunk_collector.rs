@@ -10,8 +10,8 @@ use tidewater_model::{Position, Record};
 use tidewater_protocol::control::{Chunks, ControlRecord, ControlState};
 
 use crate::CoordinatorError;
+use crate::limits::LOOK_LIMIT;
 use crate::limits::chunk_collector::{GENERATION_MAX, GENERATION_MIN};
-use crate::limits::witness_follower::LOOK_LIMIT;
 
 #[derive(Default)]
 pub(crate) struct ChunkCollector {

@@ -3,7 +3,7 @@
 /// One look may fail by chance. And in a trouble that all share, each coordinator sees it come and go at another moment.
 const LOOKS: u32 = 2;
 
-/// How its last looks at the store and at its own disk went.
+/// How its last looks at the store went.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fitness {
     is_fit: bool,

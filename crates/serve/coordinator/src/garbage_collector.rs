@@ -6,26 +6,23 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::Spilled;
-use tidewater_cluster::quorum::put_to_vote;
-use tidewater_host::{Host, Log, RECORD_BYTES_MAX, Room, StoreError};
-use tidewater_model::Position;
-use tidewater_protocol::anchor::{Depth, Motion};
-use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
+use tidewater_model::{Position, Record};
+use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState, ReplicaState};
 use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin, identifying_keys};
 
 use crate::CoordinatorError;
+use crate::anchors::AnchorWatch;
 use crate::chunk_collector::ChunkCollector;
 use crate::leap_copier::make_way_for_trim;
 use crate::limits::garbage_collector::{COUNTED_MAX, DOWNTIME_MIN, HOLD_LEASE, RELISTING};
-use crate::witness::Witness;
 
 const DELETES_AT_ONCE: usize = 16;
 
 pub(crate) struct GarbageCollector<'a> {
     host: &'a Host,
     control: &'a Control,
-    witness: &'a Witness,
+    anchors: &'a AnchorWatch,
     /// The revision of the log's retention at the last run, and when that was.
     counted: Option<(u64, Duration)>,
     /// The epochs that have stopped and have no successor, and since when.
@@ -41,11 +38,11 @@ pub(crate) struct GarbageCollector<'a> {
 }
 
 impl<'a> GarbageCollector<'a> {
-    pub(crate) fn new(host: &'a Host, control: &'a Control, witness: &'a Witness) -> Self {
+    pub(crate) fn new(host: &'a Host, control: &'a Control, anchors: &'a AnchorWatch) -> Self {
         Self {
             host,
             control,
-            witness,
+            anchors,
             counted: None,
             down: BTreeMap::new(),
             renewals: BTreeMap::new(),
@@ -76,10 +73,6 @@ impl<'a> GarbageCollector<'a> {
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
         let needed = self.control.read(|state| state.snapshot_position()).saturating_sub(settings.control_records_kept);
-        // Nothing is deleted on the word of control records that could yet be lost unnoticed.
-        if put_to_vote(self.control, Motion::on_control(self.control.last_record(), Depth::Disk)).await.is_err() {
-            return Ok(());
-        }
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         self.end_abandoned_holds(&state).await?;
         let has_checkpoints = state.checkpoints().next().is_some();
@@ -89,13 +82,17 @@ impl<'a> GarbageCollector<'a> {
         }
         // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
         // the last look.
-        if let Err(error) = self.witness.compare_with_store(self.control).await {
+        let comparison = self.anchors.compare_with_store(self.control).await.inspect_err(|error| {
             tracing::warn!(
                 "nothing is trimmed or collected, since the anchors in the store cannot be compared: {error}"
-            );
+            )
+        });
+        if comparison != Ok(true) {
             return Ok(());
         }
-        if let Some(margin) = settings.trim_after {
+        if let Some(trim_after) = settings.trim_after {
+            let margin =
+                if self.host.updates.is_filling().await { self.hurry(&state, trim_after).await } else { trim_after };
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
         }
@@ -112,6 +109,17 @@ impl<'a> GarbageCollector<'a> {
         }
         self.has_store_failed = false;
         Ok(())
+    }
+
+    /// Returns how long a log that is filling is kept after checkpoints hold it. Only an operator's own choice is worth
+    /// stopping writes for.
+    async fn hurry(&self, state: &ControlState, trim_after: Duration) -> Duration {
+        // The checkpoint from before the replicas last agreed gives way only at a meeting, and without writes none is called.
+        let point = state.replicas().iter().filter_map(ReplicaState::trim_point).min();
+        if state.replicas().len() > 1 && state.reserved_checkpoints().any(|reserved| Some(reserved.cutoff) < point) {
+            drop(self.host.updates.append(Record::Meeting.encode()).await);
+        }
+        if state.supervision().is_some_and(|it| it.is_trim_after_given) { trim_after } else { Duration::ZERO }
     }
 
     async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {
@@ -133,13 +141,13 @@ impl<'a> GarbageCollector<'a> {
         // A store that an earlier release has filled must get room for a new checkpoint, so no count of parts is required.
         let has_successor =
             state.carrying_replicas().any(|it| it.checkpoints.iter().any(|kept| state.may_be_whole_in(kept, &keys)));
-        let saved = state.witnessed_after(Room::Low, |kept| state.is_whole_in(kept, &keys));
         keys.retain(|key| Origin::of(key).is_some_and(|origin| origin.is_garbage(state)));
         if !has_successor && !keys.is_empty() {
             return Err(StoreError::Unavailable("it lacks some object of every newer checkpoint".into()));
         }
-        if let Some(cluster) = state.cluster() {
-            keys.extend(Spilled::keys_before(&*self.host.store, cluster, saved).await?);
+        // The witnesses of earlier releases moved records there when their disks were full.
+        if let Some(cluster) = state.cluster().filter(|_| has_successor) {
+            keys.extend(self.host.store.list(&format!("spilled/{cluster}")).await?);
         }
         let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
@@ -248,7 +256,6 @@ mod tests {
 
     use itertools::Itertools;
     use tidewater_host::MemoryCluster;
-    use tidewater_protocol::control::ReplicaState;
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::settings::Settings;
     use tidewater_protocol::store::checkpoint_keys::{Kind, key, name};
@@ -280,11 +287,11 @@ mod tests {
         }
         for lost in newer.iter().cartesian_product(&older) {
             let cluster = MemoryCluster::default();
-            let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+            let (host, anchors) = (cluster.host(), AnchorWatch::new("coordinator".into()));
             let present = Vec::from_iter(newer.iter().chain(&older).filter(|&key| key != lost.0 && key != lost.1));
             cluster.block_on(async {
                 let control = Control::connect(&host).await.unwrap();
-                let mut collector = GarbageCollector::new(&host, &control, &witness);
+                let mut collector = GarbageCollector::new(&host, &control, &anchors);
                 for (arrivals, trimmed) in [(present, 0), (vec![lost.0], 104)] {
                     for key in arrivals {
                         host.store.put(key, "".into()).await.unwrap();
@@ -305,7 +312,7 @@ mod tests {
             state.apply(2 * base + 1, ControlRecord::BaseParts { epoch: 1, base, parts: 2 });
         }
         let cluster = MemoryCluster::default();
-        let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+        let (host, anchors) = (cluster.host(), AnchorWatch::new("coordinator".into()));
         cluster.block_on(async {
             let control = Control::connect(&host).await.unwrap();
             let first_parts = Vec::from_iter((1..=4).cartesian_product([Kind::Sequencer, Kind::Base(0, 0)]));
@@ -313,7 +320,7 @@ mod tests {
                 for (barrier, kind) in arrivals {
                     host.store.put(&key(&epoch, barrier, kind), "".into()).await.unwrap();
                 }
-                let outcome = GarbageCollector::new(&host, &control, &witness).collect(&state).await;
+                let outcome = GarbageCollector::new(&host, &control, &anchors).collect(&state).await;
                 let is_left = host.store.contains(&key(&epoch, 1, Kind::Sequencer)).await.unwrap();
                 assert_eq!((outcome.is_ok(), is_left), (is_collected, !is_collected));
             }

@@ -9,8 +9,8 @@ use tidewater_host::{Entry, Host, LogError, StoreError};
 use tidewater_model::{BulkChunk, Position, Record};
 use tidewater_protocol::control::{ControlState, Skips, WayBack};
 
+use crate::limits::LOOK_LIMIT;
 use crate::limits::leap_copier::{SEGMENT_BYTES, SEGMENTS_PER_RUN_MAX};
-use crate::limits::witness_follower::LOOK_LIMIT;
 
 /// Goes on copying what a trim before `position` would take of any way back, and returns how far it is safe to trim.
 pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut position: Position) -> Position {

@@ -1,10 +1,11 @@
 //! A coordinator: it hears workers' heartbeats, resizes or repairs the present epoch, and claims a new one when that cannot go on.
 //!
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
-//! against each other; two that both think so can waste an epoch, and nothing worse. Each is a `Witness` too.
+//! against each other; two that both think so can waste an epoch, and nothing worse.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod anchors;
 mod backoff;
 mod bookings;
 mod bucket_moves;
@@ -31,7 +32,6 @@ mod roster;
 mod service;
 mod settings;
 mod stuck_trials;
-mod witness;
 mod worker_pool;
 
 use std::convert::Infallible;
@@ -59,6 +59,7 @@ use tidewater_protocol::settings::Settings;
 use tidewater_protocol::site::Site;
 use tidewater_protocol::term::{Amendment, Term};
 
+use crate::anchors::AnchorWatch;
 use crate::backoff::Backoff;
 use crate::garbage_collector::GarbageCollector;
 use crate::limits::node::{COLLECTION_INTERVAL, MEETING_TICK, STATUS_INTERVAL, TICK, TRIAL_PAUSE};
@@ -70,15 +71,14 @@ use crate::service::CoordinatorState;
 pub use crate::settings::DateSettings;
 use crate::settings::Policy;
 use crate::stuck_trials::StuckTrials;
-use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 
 /// A coordinator takes a quarter of its failure timeout without a tick for a pause of its own, after which it starts
 /// its waits again. So that must be a few ticks, or no wait would ever end.
 pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
 
-/// How long running coordinators are given to find a rebuild's word in the store, and to leave their last anchors there.
-pub const REPLACEMENT_WAIT: Duration = limits::witness_store::INTERVAL.saturating_mul(4);
+/// How long running coordinators are given to find a rebuild's word in the store, and their gateways to hear of it.
+pub const REPLACEMENT_WAIT: Duration = limits::anchors::INTERVAL.saturating_mul(4);
 
 /// A coordinator's configuration. What concerns the whole cluster counts only if it differs from that of its last start.
 #[derive(Clone, Debug)]
@@ -152,7 +152,7 @@ pub struct CoordinatorVitals {
     pub workers_heard: usize,
     /// How far it has read the control log.
     pub control_position: u64,
-    /// Whether the store or its own disk keeps it from trimming the update log and deleting old checkpoints.
+    /// Whether the store keeps it from trimming the update log and deleting old checkpoints.
     pub is_collection_failing: bool,
     /// Whether it could decide, or else why not.
     pub readiness: Result<(), String>,
@@ -206,12 +206,12 @@ impl Coordinator {
         assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
         assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
         let (host, appends) = Appends::observe(host);
-        let witness = Witness::new(config.seed, config.address.clone());
+        let anchors = AnchorWatch::new(config.address.clone());
         let CoordinatorConfig { settings, replicas, programs_as_written, failure_timeout, repairs, .. } =
             config.clone();
         let CoordinatorConfig { expected_workers: workers, is_trim_after_given, .. } = config;
         let supervision = Supervision { workers, failure_timeout, repairs, is_trim_after_given };
-        let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config, Policy { replicas, supervision }));
+        let state = Arc::new(CoordinatorState::new(&host, appends, anchors, &config, Policy { replicas, supervision }));
         let configuration = Configuration { settings, replicas, programs_as_written };
         let start = Start { coordinator: config.address.clone(), configuration, supervision, site: None };
         Self { created: host.runtime.now(), host, config, start, dates: DateSettings::default(), state }
@@ -227,14 +227,6 @@ impl Coordinator {
     /// The same coordinator, with what its settings say of the dates of calls.
     pub fn with_dates(self, dates: DateSettings) -> Self {
         Self { dates, ..self }
-    }
-
-    /// The same coordinator, with an operator's word that the logs count as they are if most witnesses have lost their disks.
-    pub fn accepting_loss(self, accepts_loss: bool) -> Self {
-        if accepts_loss {
-            self.state.witness().accept_loss();
-        }
-        self
     }
 
     /// What to serve at the coordinator's address.
@@ -274,7 +266,7 @@ impl Coordinator {
         let control = &Control::connect(&self.host).await?;
         settings::check_window(control, &self.start)?;
         provenance::check(&self.host, control).await?;
-        // The store may have been out until now, and a witness that restarts votes only beside one that has a mark.
+        // The store may have been out until now, and a coordinator that restarts goes on only beside one that has a mark.
         let is_new = control.read(|state| state.cluster().is_none());
         if let Some(site) = self.start.site.as_ref().filter(|site| is_new && !site.store.is_empty()) {
             tidewater_cluster::site::mark(site, control).await;
@@ -282,7 +274,7 @@ impl Coordinator {
         settings::begin_window(control, &self.start, self.dates.until).await?;
         control.read(|state| settings::explain(state, &self.start));
         let is_replaced = control.read(|state| state.has_replaced(&self.start));
-        // A witness must go on voting while it waits. A newcomer that enrolled now would pass for a replaced one.
+        // One that has served must go on confirming the logs while it waits. A newcomer that enrolled now would pass for a replaced one.
         if !control.read(|state| state.enrolled_witnesses().contains(&self.config.address)) {
             recall::await_voters(control, &self.start).await;
         }
@@ -303,9 +295,9 @@ impl Coordinator {
             race(deciding, race(self.call_meetings(control, meetings), self.follow_meetings(control, meetings)));
         let reporting =
             race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
-        let witnessing = Box::pin(self.state.witness().run(control, store)).err_into();
+        let anchoring = Box::pin(self.state.anchors().run(control, store)).err_into();
         let tending = race(Box::pin(self.collect_garbage(control, store)), reporting);
-        let assisting = race(self.stand_by(control), race(witnessing, tending));
+        let assisting = race(self.stand_by(control), race(anchoring, tending));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
 
@@ -375,7 +367,7 @@ impl Coordinator {
             match decision {
                 Decision::Wait => {}
                 // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
-                Decision::Claim { .. } | Decision::Amend(_) if !self.state.witness().trusts_control_log() => {}
+                Decision::Claim { .. } | Decision::Amend(_) if !self.state.anchors().trusts_control_log() => {}
                 Decision::Claim { .. } if control.read(|state| state.lost_writes().halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
                     let Some(is_start) = control.read(|state| self.is_start(state, replica, at_start)) else {
@@ -479,7 +471,7 @@ impl Coordinator {
             let is_due = |state: &_| meetings.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
             if self.state.policy().replicas > 1
                 && self.is_active(control)
-                && self.state.witness().is_sound()
+                && self.state.anchors().doubt(control).is_none()
                 && control.read(is_due)
             {
                 // After a failure the next attempt waits its turn too, since the record may have been logged.
@@ -565,22 +557,21 @@ impl Coordinator {
     }
 
     async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
-        let mut collector = GarbageCollector::new(control.host(), control, self.state.witness());
+        let mut collector = GarbageCollector::new(control.host(), control, self.state.anchors());
         let last_check = Watched::new(None);
         // The checks go on while a failing store holds a collection up.
         let checking = async {
             loop {
-                let position = control.read(ControlState::position);
                 self.host.runtime.sleep(COLLECTION_INTERVAL).await;
                 let is_store_shared = store.check().await.is_ok();
-                self.state.note_fitness(is_store_shared && self.state.witness().has_synced_control(position));
+                self.state.note_fitness(is_store_shared && self.state.anchors().trusts_control_log());
                 last_check.update(|last| *last = Some(is_store_shared));
             }
         };
         let collecting = async {
             loop {
                 let is_store_shared = last_check.until(Option::take).await;
-                if self.is_active(control) && self.state.witness().is_sound() {
+                if self.is_active(control) && self.state.anchors().doubt(control).is_none() {
                     collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
                 }
                 self.state.note_collection(self.is_active(control) && collector.has_store_failed());

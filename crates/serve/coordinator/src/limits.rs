@@ -2,6 +2,26 @@
 
 use std::time::Duration;
 
+/// How long a record that the log is known to have is waited for. Its reader would wait through any outage.
+pub(crate) const LOOK_LIMIT: Duration = Duration::from_secs(4);
+
+pub(crate) mod anchors {
+    use super::Duration;
+
+    /// How often the logs are compared with the store, and the active coordinator stores anchors.
+    pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
+    /// How many records an anchor covers, since the last few may be ones that any log could have.
+    pub(crate) const RECORDS_MAX: u64 = 64;
+    pub(crate) const RECORDS_MIN: u64 = 4;
+    pub(crate) const BYTES_MAX: u64 = 1 << 20;
+    /// More than a cluster's gateways name in a second.
+    pub(crate) const FOUND_MAX: usize = 1024;
+    /// A log's reader waits through any outage.
+    pub(crate) const READ_LIMIT: Duration = Duration::from_secs(10);
+    pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+    pub(crate) const WARN_EVERY: Duration = Duration::from_secs(30);
+}
+
 pub(crate) mod backoff {
     use super::Duration;
 
@@ -184,94 +204,12 @@ pub(crate) mod service {
     pub(crate) const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
 }
 
-pub(crate) mod witness_catch_up {
-    use super::Duration;
-
-    pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(1);
-    /// How long the last coordinators are waited for, if enough others answer. One that is just starting may know more.
-    pub(crate) const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
-    /// How long a witness with an empty disk waits for another to sync its own, before it calls for an operator.
-    pub(crate) const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
-    /// How long the store is waited for, if enough coordinators answer.
-    pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(2);
-    pub(crate) const STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
-    pub(crate) const WARN_EVERY: Duration = Duration::from_secs(30);
-}
-
-pub(crate) mod witness_chain {
-    /// How many records a witness remembers. Room for them is taken at once, so that it does not grow with age.
-    pub(crate) const RECORDS_MAX: usize = 1 << 16;
-}
-
-pub(crate) mod witness_disk {
-    use super::Duration;
-
-    pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
-    /// How much of what it has had to read again goes into one sync, unless the disk frees room in smaller steps.
-    pub(crate) const BACKFILL_BYTES: usize = 16 << 20;
-    /// That shrinks to this while the disk refuses it.
-    pub(crate) const SLICE_BYTES_MIN: usize = 64 << 10;
-    /// What has been read in one go is a backlog too, if it would take so many of those steps.
-    pub(crate) const BATCH_STEPS_MAX: usize = 4;
-    /// So much is moved to the store at a time, which is sure to free a whole segment.
-    pub(crate) const SPILL_BYTES: usize = 128 << 20;
-    pub(crate) const ROOM_INTERVAL: Duration = Duration::from_secs(1);
-    pub(crate) const TRIM_INTERVAL: Duration = Duration::from_secs(5);
-}
-
-pub(crate) mod witness_follower {
-    use super::Duration;
-
-    /// A witness stops reading while its disk is this far behind.
-    pub(crate) const UNSYNCED_BYTES_MAX: usize = 64 << 20;
-    /// The same, in records whose payloads it has let go of.
-    pub(crate) const DROPPED_RECORDS_MAX: usize = 1 << 20;
-    /// A log's end may seem to go back for some seconds. One that is short at so many looks in a row has lost records.
-    pub(crate) const SHORT_LOOKS_MAX: usize = 10;
-    pub(crate) const LOOK_PAUSE: Duration = Duration::from_secs(1);
-    pub(crate) const LOOK_LIMIT: Duration = Duration::from_secs(4);
-    /// How often records are read again while no leader takes them.
-    pub(crate) const REREAD_INTERVAL: Duration = Duration::from_millis(1500);
-}
-
-pub(crate) mod witness_last_writes {
-    /// More than a cluster has gateways.
-    pub(crate) const OLD_ANCHORS_MAX: usize = 1024;
-}
-
-pub(crate) mod witness_scrubbing {
-    use super::Duration;
-
-    /// A witness rests so many times as long as each read of its disk took, and as each whole pass took.
-    pub(crate) const REST_PER_READ: u32 = 10;
-    pub(crate) const PAUSE_PER_PASS: u32 = 10;
-    pub(crate) const PAUSE_MIN: Duration = Duration::from_secs(10);
-    pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(3600);
-    pub(crate) const PATCH_BYTES: usize = 4 << 20;
-}
-
 pub(crate) mod settings {
     use super::Duration;
 
     /// Coordinators that are started together have logged their settings within this time.
     pub(crate) const START_PATIENCE: Duration = Duration::from_secs(5);
     pub(crate) const REMINDER_PAUSE: Duration = Duration::from_secs(20);
-}
-
-pub(crate) mod witness {
-    use super::Duration;
-
-    /// How long a vote waits for the records to be read and synced.
-    pub(crate) const VOTE_LIMIT: Duration = Duration::from_secs(2);
-}
-
-pub(crate) mod witness_store {
-    use super::Duration;
-
-    /// How often the active coordinator stores anchors for which no vote waits.
-    pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
-    /// How long the logs may take to be compared with the store's anchors. A witness whose disk fails stops reading them.
-    pub(crate) const COMPARISON_LIMIT: Duration = Duration::from_secs(5);
 }
 
 pub(crate) mod worker_pool {

@@ -1,7 +1,7 @@
 //! Making sure that a blank control log is a new cluster's, before a coordinator leaves any trace in it.
 //!
 //! It is also what a deleted topic or a mistyped address looks like. Then the store, or the update log's first record, can
-//! tell that there is data which the cluster would start without. A log that is not blank is left to the witnesses.
+//! tell that there is data which the cluster would start without. A log that is not blank is left to the anchors.
 
 use std::time::Duration;
 

@@ -14,18 +14,18 @@ use tidewater_cluster::log::{Appends, is_free_of};
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Address, Host, LogName, Service, Watched};
 use tidewater_model::ClusterId;
-use tidewater_protocol::anchor::Objection;
+use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::control::{ControlState, EpochAssignment, Need, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::{CoordinatorClock, Heartbeat, HeartbeatReply, Standing, ToCoordinator};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
+use crate::anchors::AnchorWatch;
 use crate::bookings::Bookings;
 use crate::fitness::Fitness;
 use crate::limits::service::FOREIGN_STORE_MEMORY;
 use crate::settings::Policy;
-use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 use crate::{CoordinatorConfig, CoordinatorVitals};
 
@@ -47,7 +47,7 @@ pub(crate) struct CoordinatorState {
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
-    witness: Witness,
+    anchors: AnchorWatch,
     is_collection_failing: AtomicBool,
     fitness: Mutex<Fitness>,
     bookings: Mutex<Bookings>,
@@ -63,7 +63,7 @@ impl CoordinatorState {
     pub(crate) fn new(
         host: &Host,
         appends: Appends,
-        witness: Witness,
+        anchors: AnchorWatch,
         config: &CoordinatorConfig,
         policy: Policy,
     ) -> Self {
@@ -78,7 +78,7 @@ impl CoordinatorState {
             replicas: policy.replicas.into(),
             pools: (0..REPLICAS_MAX).map(pool).collect(),
             foreign_stores: Mutex::default(),
-            witness,
+            anchors,
             is_collection_failing: false.into(),
             fitness: Mutex::default(),
             bookings: Mutex::default(),
@@ -138,8 +138,8 @@ impl CoordinatorState {
         &self.appends
     }
 
-    pub(crate) fn witness(&self) -> &Witness {
-        &self.witness
+    pub(crate) fn anchors(&self) -> &AnchorWatch {
+        &self.anchors
     }
 
     /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
@@ -238,7 +238,7 @@ impl CoordinatorState {
         match &*self.connected.lock() {
             None => Err("it has not yet read the control log"),
             Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's"),
-            Some(_) if self.witness.has_lost_control_log() => Err("the control log lacks what has been anchored"),
+            Some(_) if self.anchors.has_lost_control_log() => Err("the control log lacks what has been anchored"),
             Some(_) if self.appends.has_failed(LogName::Control) => Err("it cannot append to the control log"),
             Some(_) => Ok(()),
         }
@@ -256,8 +256,7 @@ impl CoordinatorState {
         let standing = |state: &ControlState| (state.coordinator() == Some(address), state.position());
         let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
         // An outage of the store must not lower its standing this far, since epochs are claimed without the store.
-        let fitness =
-            if self.fitness.lock().is_surely_unfit() { Err("its store or its own disk fails") } else { Ok(()) };
+        let fitness = if self.fitness.lock().is_surely_unfit() { Err("its store fails") } else { Ok(()) };
         let readiness = self.readiness().and(fitness).map_err(Into::into);
         CoordinatorVitals {
             is_active,
@@ -300,7 +299,7 @@ impl CoordinatorState {
         };
         let newer = async {
             // An epoch of a control log that has gone back must not run.
-            let control = self.control().filter(|_| self.witness.trusts_control_log());
+            let control = self.control().filter(|_| self.anchors.trusts_control_log());
             let Some(control) = control else { return std::future::pending().await };
             control.until_claimed(newer).await
         };
@@ -328,12 +327,10 @@ impl Service for CoordinatorState {
                 ToCoordinator::Heartbeat { heartbeat, cluster, reply } => {
                     reply.with(self.hear(*heartbeat, cluster).await)
                 }
-                ToCoordinator::Attest { motion, reply } => reply.with(match self.control() {
-                    Some(control) => self.witness.vote(&control, motion).await,
-                    None => Err(Objection::Silent),
+                ToCoordinator::Compare { read, last_write, reply } => reply.with(match self.control() {
+                    Some(control) => self.anchors.answer(&control, read, last_write).await,
+                    None => Err(Doubt::Unconfirmed),
                 }),
-                ToCoordinator::LookUp { position, reply } => reply.with(self.witness.look_up(position)),
-                ToCoordinator::Recall { reply } => reply.with(self.witness.recall()),
                 ToCoordinator::ForeignStore { name, reply } => {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
                     reply.with(())

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Appends;
+use tidewater_cluster::log::LogCheck;
 use tidewater_host::{Host, LogError};
 use tidewater_protocol::error::ControlError;
 
 use crate::read::Reader;
-use crate::write::{LogCheck, Writer};
+use crate::write::Writer;
 
 /// A gateway's two doors into its cluster. They share one view of the control log, and either works without the other.
 #[derive(Clone)]

@@ -162,12 +162,12 @@ impl Control {
         self.log(&ControlRecord::Greeting(self.host.runtime.unix_time().as_nanos() as u64)).await
     }
 
-    /// Proposes a record, and returns what witnesses know it by.
+    /// Proposes a record, and returns what other nodes know it by.
     pub async fn log(&self, record: &ControlRecord) -> Result<RecordId, ControlError> {
         Ok(RecordId::new(self.place(record).await?, &record.encode()))
     }
 
-    /// The last record that has been read. Once that is anchored, so is the state.
+    /// The last record that has been read.
     pub fn last_record(&self) -> RecordId {
         self.view.with(|view| view.last)
     }

@@ -9,6 +9,5 @@ pub mod chunk_copy;
 pub mod control;
 mod limits;
 pub mod log;
-pub mod quorum;
 pub mod site;
 pub mod store;

@@ -16,14 +16,14 @@ pub(crate) mod control {
     pub(crate) const WARN_EVERY: Duration = Duration::from_secs(10);
 }
 
-pub(crate) mod quorum {
+pub(crate) mod log_check {
     use super::Duration;
 
-    /// Longer than a witness waits for records and for its disk.
+    /// Longer than a coordinator takes to give up on a comparison.
     pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(3);
-    /// How long the last coordinator that a majority needs may take, before the store is asked in its place.
-    pub(crate) const STORE_DELAY: Duration = Duration::from_millis(100);
-    pub(crate) const WATCH_PAUSE: Duration = Duration::from_millis(500);
+    /// How long the coordinator that answered last is waited for, before all are asked.
+    pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
+    pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
 }
 
 pub(crate) mod site {

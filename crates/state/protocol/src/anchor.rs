@@ -1,9 +1,8 @@
-//! What nodes tell each other about the contents of the logs, so that a log which has lost records is found out.
+//! What the store is told of the logs' contents, so that logs which have gone back on most seats at once are found out.
 
-use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{PerLog, Room, Store, StoreError};
+use tidewater_host::{Log, LogError, PerLog, Store, StoreError};
 use tidewater_model::format::Format;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Position};
@@ -12,11 +11,9 @@ use crate::control::ControlState;
 use crate::record_id::RecordId;
 
 const NOTE: Format = Format { name: "witness's anchors", tag: *b"TWan", version: 1 };
-const FOLDER: &str = "anchors";
+/// Where the store has the anchors, and the word of a rebuild.
+pub const FOLDER: &str = "anchors";
 const NO_CLUSTER: &str = "new";
-
-/// A witness's anchor covers at least this many records, since the last few may be ones that any log could have.
-pub const ANCHORED_RECORDS_MIN: Position = 64;
 
 /// Consecutive records of a log, known by their checksums.
 ///
@@ -59,9 +56,21 @@ impl LogRange {
     pub fn last_record(self) -> RecordId {
         RecordId { position: self.until, checksum: self.last }
     }
+
+    /// Whether a log that has reached their end has these very records. If some cannot be read, it goes by the last.
+    pub async fn is_in(self, log: &dyn Log) -> Result<bool, LogError> {
+        let (mut reader, mut read) = (log.read_after(self.after), Self::empty(self.after));
+        while read.until < self.until {
+            match reader.next().await {
+                Err(LogError::Trimmed(_) | LogError::Untrustworthy(_)) => return self.last_record().is_in(log).await,
+                outcome => read = outcome.map(|entry| read.and(RecordId::new(entry.position, &entry.payload)))?,
+            }
+        }
+        Ok(read.sum == self.sum)
+    }
 }
 
-/// The ends of both logs, as a witness has synced them.
+/// The last records of both logs at some moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchors {
     /// `None` before the cluster's first epoch.
@@ -73,19 +82,24 @@ pub struct Anchors {
 }
 
 impl Anchors {
-    /// Reads the note on a witness's disk. An empty or damaged one has none.
+    /// Reads the note on the disk of an earlier release's witness. An empty or damaged one has none.
     pub fn of_note(note: &[u8]) -> Option<Self> {
         NOTE.decode(note).ok()
     }
 
-    /// The anchors as a witness keeps them on its disk.
-    pub fn note(&self) -> Bytes {
-        NOTE.encode(self)
-    }
-
     /// All that a store holds, of any cluster.
     pub async fn list(store: &dyn Store) -> Result<Vec<Self>, StoreError> {
-        Ok(store.list(FOLDER).await?.iter().filter_map(|key| Self::from_key(key)).collect())
+        Ok(Self::among(&store.list(FOLDER).await?))
+    }
+
+    /// Those in a listing of [`FOLDER`].
+    pub fn among(keys: &[String]) -> Vec<Self> {
+        keys.iter().filter_map(|key| Self::from_key(key)).collect()
+    }
+
+    /// Those that name only this write.
+    pub fn of_write(cluster: Option<ClusterId>, losses_accepted: usize, write: RecordId) -> Self {
+        Self { cluster, losses_accepted, ranges: PerLog { updates: LogRange::of(write), ..PerLog::default() } }
     }
 
     /// In the store they are an empty object whose name says everything, so one that is written late replaces nothing.
@@ -119,87 +133,28 @@ pub fn revival_key(cluster: ClusterId) -> String {
     format!("{FOLDER}/{cluster}.revived")
 }
 
-/// How durably a witness must hold a range before it votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Depth {
-    /// It has read the same records.
-    Read,
-    /// It has synced them on its disk.
-    Disk,
-    /// Its anchors are in the store too, which then counts as one more vote.
-    Store,
-}
-
-/// What a witness is asked to vote on.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Motion {
-    pub ranges: PerLog<Option<LogRange>>,
-    pub depth: Depth,
-    /// Whether the updates may be from before all that the witness remembers, as a lagging replica's are. A record that
-    /// has just been appended may not, nor may a control record: the asker's log has gone back, or is an old copy.
-    pub may_be_old: bool,
-    /// The last write that the asking gateway has acknowledged. An update log that lacks it halts the cluster.
-    pub last_write: Option<Anchors>,
-    pub proviso: Option<Proviso>,
-}
-
-/// What else a witness must do, or have, to vote for a motion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Proviso {
-    /// Its disk has room for new writes.
-    HasRoom,
-    /// It has compared the update log with its anchor once more, since to the asker that log seems to have lost its end.
-    LooksAgain,
-}
-
-impl Motion {
-    /// A motion on a range of the update log, which may be an old one.
-    pub fn on_updates(range: LogRange, depth: Depth) -> Self {
-        Self {
-            ranges: PerLog { updates: Some(range), control: None },
-            depth,
-            may_be_old: true,
-            last_write: None,
-            proviso: None,
-        }
-    }
-
-    /// A motion on one record of the control log, which may be an old one.
-    pub fn on_control(record: RecordId, depth: Depth) -> Self {
-        let ranges = PerLog { updates: None, control: Some(LogRange::of(record)) };
-        Self { ranges, depth, may_be_old: false, last_write: None, proviso: None }
-    }
-}
-
-/// A witness's vote for a motion.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Vote {
-    /// Drawn for each run, so that a coordinator which is listed under two addresses counts once.
-    pub witness: u64,
-    /// How far it has read the control log.
-    pub control_end: Position,
-    /// The records of the update log that it has read since the last declaration.
-    pub last_updates: LogRange,
-    /// How many losses operators had accepted, by its anchors.
-    pub losses_accepted: usize,
-    pub room: Room,
-}
-
-/// Why a witness, or a majority of them, has not voted for a motion. A greater one tells more.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Objection {
-    /// It did not answer, is catching up, or has not read that far.
-    Silent,
-    /// What is left of its disk is kept for supersteps.
-    NoRoom,
-    /// The range is from before all that it remembers.
+/// Why the logs are not to be relied on. A greater one tells more.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Doubt {
+    /// No coordinator that has compared them with the store answers.
+    #[error(
+        "no coordinator has confirmed that the logs are whole: they are down, or have started and wait for the store"
+    )]
+    Unconfirmed,
+    /// The control log no longer has the record that the asker has read.
+    #[error("this node is too far behind the control log")]
     TooOld,
-    /// It has read other records at those positions.
-    Differs,
-    /// It has found that a log lost what was anchored, and this is what it says of that.
-    Halted(String),
+    /// The control log is sound, but a write would take a lost one's place, or be missing from a rebuild.
+    #[error("{0}")]
+    Closed(String),
+    /// The asker has read other control records than the coordinator has.
+    #[error(
+        "this node's logs are not the cluster's: they are an old copy, or have gone back. Restart it, or correct its `log`"
+    )]
+    Foreign,
+    /// The control log lacks what was anchored.
+    #[error("{0}")]
+    WentBack(String),
 }
 
 impl Anchors {
@@ -228,7 +183,10 @@ mod tests {
         let [updates, control] = [30, 40].map(|position| LogRange::of(RecordId::new(position, b"record")));
         for cluster in [None, Some(ClusterId::from_seed(1))] {
             let anchors = Anchors { cluster, losses_accepted: 2, ranges: PerLog { updates, control } };
-            assert_eq!([Anchors::from_key(&anchors.key()), Anchors::of_note(&anchors.note())], [Some(anchors); 2]);
+            assert_eq!(
+                [Anchors::from_key(&anchors.key()), Anchors::of_note(&NOTE.encode(&anchors))],
+                [Some(anchors); 2]
+            );
         }
     }
 }

@@ -31,8 +31,6 @@ pub enum EpochError {
     Superseded,
     #[error("this worker's logs are not the cluster's, since they lack this epoch's claim; correct its `log`")]
     ForeignLogs,
-    #[error("the witnesses have read other records than this leader has")]
-    Unwitnessed,
     #[error("the store has lost the import at position {0}, and this worker cannot read its copy: {1}")]
     CopyOutOfReach(Position, LogError),
     #[error("the workers disagree: {0}")]
@@ -86,7 +84,7 @@ impl EpochError {
         matches!(self, Self::LogChanged(..) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
     }
 
-    /// Whether it rests on one broker's word about where the update log ends.
+    /// Whether the update log ends before what has been served.
     pub fn is_shortfall(&self) -> bool {
         matches!(self, Self::LogChanged(how, _) if how.contains(LogError::SHORTFALL))
     }

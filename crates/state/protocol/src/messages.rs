@@ -9,7 +9,7 @@ use tidewater_host::{Address, Host};
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
-use crate::anchor::{Anchors, Motion, Objection, Vote};
+use crate::anchor::{Anchors, Doubt};
 use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
 use crate::log_fault::LogFault;
@@ -60,12 +60,9 @@ requests! {
         ForeignStore { name: String } -> ();
         /// Its zone, if it has been given one.
         Zone -> Option<String>;
-        /// Its vote as a witness. It waits a while for the records to be read and synced.
-        Attest { motion: Motion } -> Result<Vote, Objection>;
-        /// Its id as a witness, and the anchors on its disk. `None` until it has read those.
-        Recall -> Option<(u64, Anchors)>;
-        /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
-        LookUp { position: Position } -> Option<RecordId>;
+        /// Whether the logs have all that the store knows of, and what the asker does: a control record that it has read,
+        /// and the last write that it has acknowledged. The loss of that write halts the cluster.
+        Compare { read: Option<RecordId>, last_write: Option<Anchors> } -> Result<(), Doubt>;
         /// The coordinators that its own settings list.
         Listed -> std::collections::BTreeSet<tidewater_host::Address>;
         /// A gateway says how much of each worker's memory it has given to unlogged writes, and hears the others' sum.
@@ -91,7 +88,7 @@ pub struct Standing {
     pub workers_heard: usize,
     /// Only meetings and the collection of chunks need the update log, so this comes second.
     pub appends_updates: bool,
-    /// Whether it reaches the store and its own disk works, without which it collects nothing.
+    /// Whether it reaches the store, without which it collects nothing.
     pub can_collect: bool,
 }
 

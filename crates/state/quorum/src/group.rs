@@ -228,6 +228,7 @@ impl Group {
             standing: Standing::InDoubt,
             spare_bytes: 0,
             room: Room::Ample,
+            is_filling: false,
             term: 0,
             leader: None,
             is_in_office: false,

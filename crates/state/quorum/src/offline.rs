@@ -134,7 +134,14 @@ impl SeatReader {
         self.store.standing()
     }
 
-    /// The next record, up to [`SeatReader::last`]. Fails at a damaged one.
+    /// Passes over the records before `position`. Returns false if it has gone beyond that already.
+    pub fn skip_to(&mut self, position: Position) -> bool {
+        while self.fetched.pop_front_if(|frame| frame.at().index < position).is_some() {}
+        self.position = self.position.max(position);
+        self.fetched.front().map_or(self.position, |frame| frame.at().index) == position
+    }
+
+    /// The next record, up to [`SeatReader::last`]. Fails at a damaged one, and then goes on with the next segment.
     pub async fn next(&mut self) -> Result<Option<Entry>, DiskError> {
         if self.fetched.is_empty() && self.position <= self.last() {
             let frames = match self.store.extent_of(self.position) {
@@ -147,7 +154,10 @@ impl SeatReader {
             let unread = frames.into_iter().skip_while(|frame| frame.at().index < self.position);
             self.fetched.extend(unread.take_while(|frame| self.store.has(frame, frame.at().index)));
             if self.fetched.is_empty() {
-                return Err(DiskError(format!("the record at position {} is damaged", self.position)));
+                let damaged = self.position;
+                let mut firsts = self.store.summary().segments.iter().map(|segment| segment.first);
+                self.position = firsts.find(|first| *first > damaged).unwrap_or(self.last() + 1);
+                return Err(DiskError(format!("the record at position {damaged} is damaged")));
             }
             self.position += self.fetched.len() as u64;
         }

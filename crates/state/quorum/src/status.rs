@@ -24,6 +24,8 @@ pub struct Status {
     pub room: Room,
     /// What it has free beyond its margin.
     pub spare_bytes: u64,
+    /// Whether the log takes over half of the room that it can have, or nears the margin, and a trim could free some.
+    pub is_filling: bool,
     /// Raft's term.
     pub term: u64,
     /// The seat that it takes to be leading.

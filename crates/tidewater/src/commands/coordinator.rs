@@ -8,22 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_command::fatal::{Fatal, fatal};
 use tidewater_compute::Catalog;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, DateSettings, FAILURE_TIMEOUT_MIN};
-use tidewater_host::{Address, Host, Watched, race};
+use tidewater_host::{Address, Host, Service, Watched, race};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_records::Numbering;
 use tidewater_settings::{self as settings, LogPlace, Settings};
-use tidewater_storage::FolderWitnessDisk;
+use tidewater_storage::CoordinatorFolder;
 
 use super::convert::{Drafter, convert_folder};
-use super::rebuild::disks::{self, DiskService};
 use crate::node;
 use crate::seat::folder::FolderHost;
-use crate::seat::{Seat, SeatThreads};
+use crate::seat::{self, Seat, SeatThreads};
 use tidewater_process::monitoring::{self, gauge};
 use tidewater_process::supervisor::stop_requested;
 
@@ -40,10 +41,9 @@ pub struct Arguments {
     /// The country by which the source of a search is read [default: the gateways', in the settings file]
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
     region: Option<settings::Written<Numbering>>,
-    /// If most coordinators have lost their disks, take the logs as they are, though they may lack acknowledged writes
+    /// If too few seats are left to confirm this one's disk, take it as it is, though it may lack acknowledged writes
     ///
-    /// Give it for one start only. It is needed for a return to a cold copy that lacks the coordinators' folders. With a
-    /// replicated log it is also your word that this disk has not gone back, for when too few others run to confirm that.
+    /// Give it for one start only, to every coordinator. The longest of their logs then counts.
     #[arg(long)]
     accept_loss: bool,
     /// Keep the log, and do nothing else. `tidewater restore` and `rebuild` need that for their new logs
@@ -129,13 +129,13 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         );
     }
     let disk = open_disk(&dir).await?;
-    let host = Host { witness: disk.clone(), ..node::host_beside(seat_number, &settings)? };
+    let host = node::host_beside(seat_number, &settings)?;
     let dates = DateSettings {
         until: settings.engine.until.as_ref().map(|until| until.0),
         take_old_calls: settings.engine.take_old_calls.unwrap_or(false),
     };
-    let coordinator = Coordinator::new(host.clone(), config).with_dates(dates).accepting_loss(accept_loss);
-    let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
+    let coordinator = Coordinator::new(host.clone(), config).with_dates(dates);
+    let service = Arc::new(Port::default());
     let vitals = coordinator.vitals();
     tracing::info!("listening on {}", server.address());
     let (seat, server) = match threads.zip(seat_number) {
@@ -164,7 +164,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         }
         // The others may need this seat for every write, and so may whoever mends the cause.
         tracing::error!("{error:#}. Until it is restarted, this coordinator only keeps its copy of the log");
-        service.pass_others_to(None);
+        service.pass_to(None);
         idleness.update(|why| *why = Some(format!("it only keeps its copy of the log: {error:#}")));
         std::future::pending().await
     };
@@ -207,10 +207,10 @@ async fn coordinate(
     coordinator: Coordinator,
     settings: &Settings,
     host: &Host,
-    port: &DiskService,
+    port: &Port,
     keeps_seat: bool,
 ) -> Result<Infallible> {
-    port.pass_others_to(Some(coordinator.service()));
+    port.pass_to(Some(coordinator.service()));
     let site = node::site(settings)?;
     let settle = async || {
         let control = Control::connect(host).await?;
@@ -236,11 +236,29 @@ fn default_dir(settings: &Settings, address: &Address) -> PathBuf {
     parent.unwrap_or_default().join(name.replace([':', '/'], "-"))
 }
 
-async fn open_disk(dir: &Path) -> Result<Arc<FolderWitnessDisk>> {
-    let opened = disks::open(dir).await.context("a coordinator needs a folder that it can write; give --dir")?;
+async fn open_disk(dir: &Path) -> Result<CoordinatorFolder> {
+    let opened = seat::lock_dir(dir).await.context("a coordinator needs a folder that it can write; give --dir")?;
     let path = std::path::absolute(dir)?;
-    let disk = opened
-        .with_context(|| format!("another process uses {}; give each coordinator its own --dir", path.display()))?;
-    tracing::info!("keeping a copy of the recent logs in {}", path.display());
-    Ok(disk)
+    opened.with_context(|| format!("another process uses {}; give each coordinator its own --dir", path.display()))
+}
+
+/// What comes to a coordinator's port and is not for its seat.
+#[derive(Default)]
+struct Port(Watched<Option<Arc<dyn Service>>>);
+
+impl Port {
+    /// While there is none, requests wait, so that workers can tell that no coordinator is ready for them.
+    fn pass_to(&self, coordinator: Option<Arc<dyn Service>>) {
+        self.0.update(|present| *present = coordinator);
+    }
+}
+
+#[async_trait]
+impl Service for Port {
+    /// Coordinators take only calls.
+    fn receive(&self, _: Bytes) {}
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        self.0.until(|present| present.clone()).await.answer(request).await
+    }
 }

@@ -3,8 +3,8 @@
 use std::fs;
 
 use tidewater_client::Error;
-use tidewater_protocol::control::{ControlRecord, ControlState};
 
+use super::rebuild::await_anchor;
 use super::*;
 
 #[tokio::test]
@@ -24,7 +24,7 @@ async fn a_request_for_another_cluster_is_refused_at_once() {
     assert_eq!(written(&theirs).await, 1, "the refused write was logged");
 }
 
-/// The other cluster stands for one whose logs went back together with every witness.
+/// The other cluster stands for one whose logs went back on every seat, before the store had heard of the write.
 #[tokio::test]
 async fn a_read_that_names_a_write_is_refused_if_the_log_has_another_in_its_place() {
     let (ours, theirs) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
@@ -54,7 +54,7 @@ async fn logs_that_went_back_are_refused_until_the_store_and_the_workers_disks_g
     assert!(cluster.supervisor().stop().success());
     copy("data", "cold");
     cluster.resume(&options);
-    apply(&cluster, "b", &[insert(3, 4, 1, 50)]).await;
+    await_anchor(&cluster, apply(&cluster, "b", &[insert(3, 4, 1, 50)]).await).await;
     let disks = ["worker-0", "worker-1"].map(|name| cluster.node(name).dir);
     assert!(cluster.supervisor().stop().success());
 
@@ -73,14 +73,7 @@ async fn up_needs_an_operators_word_once_most_coordinators_have_lost_their_folde
     let options = ["--workers", "1"];
     let mut cluster = start(&options).await;
     let disks = [0, 1, 2].map(|number| cluster.node(&format!("coordinator-{number}")).dir);
-    let control = crate::halts::log(&cluster, "control");
-    let mut reader = control.read_after(0);
-    let mut state = ControlState::default();
-    while state.enrolled_witnesses().len() < disks.len() {
-        let entry = reader.next().await.unwrap();
-        state.apply(entry.position, ControlRecord::of_entry(&entry).unwrap());
-    }
-    apply(&cluster, "a", &[insert(1, 2, 1, 50)]).await;
+    await_anchor(&cluster, apply(&cluster, "a", &[insert(1, 2, 1, 50)]).await).await;
     assert!(cluster.supervisor().stop().success());
 
     disks[..2].iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());

@@ -469,25 +469,25 @@ async fn revocation_ends_what_is_open_whatever_else_is_wrong_with_the_file() {
 }
 
 #[tokio::test]
-async fn a_write_that_is_logged_and_then_fails_says_that_its_outcome_is_unknown() {
+async fn a_write_that_fails_on_its_way_into_the_log_says_that_its_outcome_is_unknown() {
     let guarded = Guarded::start().await;
     let [_, writer, admin] = &guarded.tokens;
     assert_eq!(guarded.write(writer, "Wil,0,flag,1,,,").await.status, 200);
-    // With no witness to confirm it, a write waits once it is in the log.
-    let (log, witnesses) = (halts::log(&guarded.cluster, "updates"), guarded.cluster.coordinators());
-    let end = log.end_hint().await.unwrap();
-    witnesses.iter().for_each(tidewater_harness::Node::freeze);
+    // With no seat to answer it, a write waits on its way into the log. A mark is audited just before that.
+    let coordinators = guarded.cluster.coordinators();
+    coordinators.iter().for_each(tidewater_harness::Node::freeze);
     let revoke = async {
-        eventually("the record", async || log.end_hint().await.unwrap() > end).await;
+        let is_audited = async || guarded.audit_log().iter().any(|line| line.to_string().contains("424242"));
+        eventually("the mark's line", is_audited).await;
         let file = guarded.secrets.path().join("tokens");
         let text = fs::read_to_string(&file).unwrap();
         fs::write(&file, String::from_iter(text.split_inclusive('\n').filter(|line| !line.contains("Wil")))).unwrap();
     };
-    let (reply, ()) = tokio::join!(guarded.write(writer, "Wil,1,insert,1,2,1,"), revoke);
+    let (reply, ()) = tokio::join!(guarded.write(writer, "Wil,1,flag,424242,,,"), revoke);
     reply.assert_refused(503, "has taken effect is unknown");
 
-    witnesses.iter().for_each(tidewater_harness::Node::thaw);
-    guarded.client(Some(admin)).status(Wanted::including(end + 1)).await.unwrap();
+    coordinators.iter().for_each(tidewater_harness::Node::thaw);
+    guarded.client(Some(admin)).status(Wanted::LATEST).await.unwrap();
     eventually("the revocation", async || guarded.write(writer, "").await.status == 401).await;
 }
 

@@ -17,10 +17,10 @@ mod partitions;
 mod repairs;
 mod replicas;
 mod resizing;
+mod seat_disks;
 mod seats;
 mod site;
 mod storm;
-mod witness_disks;
 mod zones;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");

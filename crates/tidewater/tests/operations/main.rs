@@ -1,6 +1,7 @@
 //! Starting, stopping and securing real processes, as an operator would.
 #![cfg(test)]
 
+mod anchors;
 #[cfg(target_os = "linux")]
 mod audit_pipes;
 #[cfg(target_os = "linux")]
@@ -23,7 +24,6 @@ mod starting_gateways;
 #[cfg(target_os = "linux")]
 mod syncs;
 mod up;
-mod witnesses;
 
 use std::process::Command;
 

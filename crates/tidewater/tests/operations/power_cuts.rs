@@ -31,10 +31,10 @@ impl Machine {
         Process::spawn(command.args(["--store=disk/store", "--log", log]).env("SYNCED", self.path("synced")))
     }
 
-    /// No checkpoint has the later writes, so only the logs and the witness can.
+    /// No checkpoint has the later writes, so only the logs can.
     fn start(&self, log: &str) -> [Process; 3] {
         let seat = if log == "replicated" { " --advertise=localhost" } else { "" };
-        let coordinator = format!("coordinator --dir=disk/witness --checkpoint-interval=1h{seat}");
+        let coordinator = format!("coordinator --dir=disk/coordinator --checkpoint-interval=1h{seat}");
         [&coordinator, "gateway", "worker --dir=disk/worker"].map(|arguments| self.run(arguments, log))
     }
 
@@ -85,11 +85,11 @@ async fn every_write_that_a_replicated_log_has_acknowledged_outlasts_a_power_cut
 }
 
 #[tokio::test]
-async fn a_witness_has_every_acknowledged_write_after_a_power_cut_that_the_logs_do_not_outlast() {
+async fn a_rebuild_has_every_acknowledged_write_after_a_power_cut_that_one_seat_does_not_outlast() {
     let machine = Machine::new();
     machine.write_until_the_cut("disk/log").await;
-    fs::remove_dir_all(machine.path("disk/log")).unwrap();
-    let mut rebuild = machine.run("rebuild --witness=disk/witness --into=disk/rebuilt", "disk/log");
+    fs::remove_dir_all(machine.path("disk/log/seat-0")).unwrap();
+    let mut rebuild = machine.run("rebuild --into=disk/rebuilt", "disk/log");
     assert!(rebuild.wait().success());
     let _nodes = machine.start("disk/rebuilt");
     extend_and_check(&machine.0.client(), BATCHES).await;

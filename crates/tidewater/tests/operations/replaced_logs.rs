@@ -8,18 +8,17 @@ use std::time::Duration;
 use tidewater_client::Wanted;
 use tidewater_coordinator::REPLACEMENT_WAIT;
 use tidewater_harness::Process;
-use tidewater_model::{Batch, ClusterId, Record};
+use tidewater_model::{Batch, ClusterId};
 use tidewater_protocol::anchor::{replacement_key, revival_key};
-use tidewater_storage::{LogSpec, open_log};
-use tokio::runtime::Handle;
 
-use crate::rebuild::{copy, succeed};
+use crate::anchors::await_anchor;
+use crate::rebuild::{assert_fails, copy, succeed};
 use crate::roles::{Site, await_output};
-use crate::{assert_refused, extend_and_check, write};
+use crate::{extend_and_check, write};
 
 const REPLACED: &str = "has replaced these logs";
 
-/// A cluster that has been stopped after batch 0, and whose coordinator's disk has then been copied.
+/// A cluster that has been stopped after batch 0, and whose log has then been copied.
 struct Copied {
     site: Site,
     cluster: ClusterId,
@@ -32,7 +31,7 @@ impl Copied {
         extend_and_check(&copied.site.client(), 0).await;
         copied.cluster = copied.site.client().status(Wanted::LATEST).await.unwrap().value.cluster;
         drop(nodes);
-        copy(&copied.path("witness"), &copied.path("copy"));
+        copy(&copied.path("log"), &copied.path("copy"));
         copied
     }
 
@@ -51,11 +50,11 @@ impl Copied {
     }
 
     fn start_writing_with(&self, store: &str) -> [Process; 2] {
-        [self.site.start(&["coordinator", "--dir=witness", store]), self.site.start(&["gateway", store])]
+        [self.site.start(&["coordinator", store]), self.site.start(&["gateway", store])]
     }
 
     fn rebuild(&self, more: &[&str]) -> Command {
-        self.site.command(&[&["rebuild", "--witness=copy", "--into=rebuilt"], more].concat())
+        self.site.command(&[&["rebuild", "--log=copy", "--into=rebuilt"], more].concat())
     }
 
     async fn assert_acknowledges_nothing(&self) {
@@ -65,32 +64,12 @@ impl Copied {
 }
 
 #[tokio::test]
-async fn the_old_control_log_tells_a_coordinator_that_has_no_store_until_an_operator_says_otherwise() {
+async fn what_the_store_has_told_a_coordinator_outlasts_the_store_and_a_restart_until_an_operator_says_otherwise() {
     let old = Copied::new().await;
-    succeed(&mut old.rebuild(&[]));
-    old.rename("store", "unmounted");
-    let nodes = old.start_writing();
-    old.assert_acknowledges_nothing().await;
-    await_output(&nodes[0], REPLACED);
-    drop(nodes);
-
-    old.rename("unmounted", "store");
-    let _nodes = (old.start_writing(), old.site.start(&["worker"]));
-    let [replaced, revived] = [replacement_key, revival_key].map(|key| format!("store/{}", key(old.cluster)));
-    old.rename(&replaced, &revived);
-    extend_and_check(&old.site.client(), 1).await;
-}
-
-#[tokio::test]
-async fn what_the_store_has_told_a_coordinator_outlasts_the_store_and_a_restart() {
-    let old = Copied::new().await;
-    old.rename("log", "away");
     succeed(&mut old.rebuild(&[]));
     let word = old.path("store").join(replacement_key(old.cluster));
     let waited = word.metadata().unwrap().modified().unwrap().elapsed().unwrap();
     assert!(waited >= REPLACEMENT_WAIT, "coordinators that it cannot reach had only {waited:?} to look");
-    assert!(!old.path("log").exists());
-    old.rename("away", "log");
 
     let nodes = old.start_writing();
     await_output(&nodes[0], REPLACED);
@@ -101,17 +80,20 @@ async fn what_the_store_has_told_a_coordinator_outlasts_the_store_and_a_restart(
     let nodes = old.start_writing_with("--store=unmounted");
     old.assert_acknowledges_nothing().await;
     await_output(&nodes[0], REPLACED);
+    drop(nodes);
+
+    let _nodes = (old.start_writing(), old.site.start(&["worker"]));
+    fs::write(old.path("store").join(revival_key(old.cluster)), "").unwrap();
+    extend_and_check(&old.site.client(), 1).await;
 }
 
 #[tokio::test]
 async fn a_coordinator_that_only_the_store_can_tell_of_a_rebuild_waits_for_that_store() {
     let old = Copied::new().await;
-    old.rename("log", "away");
     succeed(&mut old.rebuild(&[]));
-    old.rename("away", "log");
     old.rename("store", "unmounted");
     let nodes = old.start_writing();
-    await_output(&nodes[0], "votes only once it has seen the cluster's store");
+    await_output(&nodes[0], "only once it has seen the cluster's store");
     old.assert_acknowledges_nothing().await;
 
     old.rename("unmounted", "store");
@@ -120,26 +102,22 @@ async fn a_coordinator_that_only_the_store_can_tell_of_a_rebuild_waits_for_that_
 }
 
 #[tokio::test]
-async fn a_running_coordinator_is_asked_and_sealed_though_a_copy_of_its_disk_is_given() {
+async fn a_cluster_that_has_run_on_is_rebuilt_from_a_copy_only_if_the_loss_is_accepted_and_then_stops() {
     let old = Copied::new().await;
-    copy(&old.path("store"), &old.path("stale"));
-    let _nodes = old.start_writing_with("--store=stale");
-    write(&old.site.client(), 1).await;
-    assert_refused(&mut old.rebuild(&[]), "have taken updates meanwhile");
+    let _nodes = old.start_writing();
+    await_anchor(&old.path("store"), write(&old.site.client(), 1).await).await;
+    assert_fails(&mut old.rebuild(&[]), "their disks may be old");
     write(&old.site.client(), 2).await;
 
-    // Neither its store nor its log hears of this one.
-    succeed(&mut old.rebuild(&["--accept-loss", "--log=elsewhere"]));
+    succeed(&mut old.rebuild(&["--accept-loss"]));
     old.assert_acknowledges_nothing().await;
 }
 
 #[tokio::test]
-async fn a_rebuild_that_cannot_use_the_new_logs_leaves_the_cluster_running() {
-    let site = Site::new("");
-    let _nodes = ["coordinator", "gateway", "worker"].map(|role| site.start(&[role]));
-    extend_and_check(&site.client(), 0).await;
-    let used = open_log(&LogSpec::Folder(site.folder.path().join("used")), "updates", &Handle::current()).unwrap();
-    used.append(Record::Advance(7).encode()).await.unwrap();
-    assert_refused(&mut site.command(&["rebuild", "--into=used"]), "never replaces data");
-    extend_and_check(&site.client(), 1).await;
+async fn a_rebuild_that_is_refused_the_old_logs_or_the_new_ones_leaves_the_cluster_running() {
+    let old = Copied::new().await;
+    let _nodes = (old.start_writing(), old.site.start(&["worker"]));
+    assert_fails(&mut old.site.command(&["rebuild", "--into=copy"]), "never replaces data");
+    assert_fails(&mut old.site.command(&["rebuild", "--into=rebuilt"]), "stop the coordinators");
+    extend_and_check(&old.site.client(), 1).await;
 }

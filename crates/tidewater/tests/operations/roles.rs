@@ -329,7 +329,7 @@ fn coordinators_that_start_in_one_folder_have_a_disk_each_and_never_share_one() 
     let _coordinators = [1, 2].map(|offset| {
         let coordinator = site.start(&["coordinator", &listen(offset)]);
         await_output(&coordinator, "listening on");
-        assert!(site.folder.path().join(dir(offset)).join("records").is_dir());
+        assert!(site.folder.path().join(dir(offset)).join("lock").is_file());
         coordinator
     });
 
@@ -361,7 +361,7 @@ async fn a_new_list_of_coordinators_takes_effect_only_once_enough_of_it_run() {
     extend_and_check(&site.client(), 2).await;
 
     let _third = newcomer(2);
-    site.await_control(|state| state.witnesses().len() == 3 && state.handover().is_none()).await;
+    site.await_control(|state| state.witnesses().len() == 3).await;
     extend_and_check(&site.client(), 3).await;
 }
 

@@ -42,11 +42,7 @@ const EXCUSES: &[(&str, &str)] = &[
     ("could not collect old checkpoints", "collections of checkpoints put off"),
     (FOREIGN_STORE, "private stores found out"),
     ("has seen that its store is empty", "new clusters that waited for the store"),
-    ("have yet to be compared with the store", "comparisons with the store put off"),
-    ("waits for more witnesses", "witnesses that waited for others"),
-    ("most coordinators have lost their disks", "witnesses that called for an operator"),
-    ("votes only once it has seen the cluster's store", "witnesses that waited for the store"),
-    ("this coordinator's disk is damaged", "witnesses' disks set aside"),
+    ("confirms the logs only once it has seen the cluster's store", "comparisons with the store put off"),
     ("too few workers are left to hold the graph", "replicas that waited for workers"),
     ("could not collect old imports", "collections of imports put off"),
     ("nothing is trimmed or collected", "collections put off for the store"),
@@ -56,7 +52,6 @@ const EXCUSES: &[(&str, &str)] = &[
     (".segment is damaged", "damaged segments found"),
 ];
 
-pub(crate) const DAMAGED_WITNESSES: &str = "witnesses' disks damaged";
 pub(crate) const HINDERED_COORDINATORS: &str = "coordinators that were stopped, slowed or cut off";
 
 /// These excuses hold only in a run that has had one of their causes.
@@ -65,10 +60,7 @@ const CAUSES: &[(&str, &[&str])] = &[
     ("cannot use its disk: no space is left", &[FULL_SEATS]),
     (".segment is damaged", &[DAMAGED_SEATS]),
     (FOREIGN_STORE, &[DAMAGED_CHECKPOINTS, PRIVATE_STORE]),
-    ("this coordinator's disk is damaged", &[DAMAGED_WITNESSES]),
-    ("waits for more witnesses", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
-    ("most coordinators have lost their disks", &[HINDERED_COORDINATORS]),
-    ("votes only once it has seen the cluster's store", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
+    ("only once it has seen the cluster's store", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
     ("nothing is trimmed or collected", &[FAILED_STORE_REQUESTS, HINDERED_COORDINATORS]),
 ];
 

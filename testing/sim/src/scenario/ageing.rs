@@ -206,7 +206,6 @@ fn setup() -> Setup {
         screening_bytes: None,
         coordinators: 2,
         are_coordinators_told: true,
-        accepts_lost_disks: true,
         replicas: 1,
         is_replicated: false,
         workers: 3,

@@ -1,7 +1,7 @@
 //! The scenarios' names. `setups.rs` draws the cluster of each, and `scripts.rs` says what happens to it.
 
 /// What happens to the cluster. The five promises are checked in all of them.
-// A seed is mixed with its scenario's place here, so a new one goes at the end.
+// A seed is mixed with its scenario's number, so a new one goes at the end, and the others keep theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// No faults; every superstep is compared with the reference
@@ -102,7 +102,7 @@ pub enum Scenario {
     TakingTurns,
     /// Coordinators with old settings restart and take over, and nothing changes
     StaleSettings,
-    /// A coordinator that was replaced runs once more, and the witnesses stay
+    /// A coordinator that was replaced runs once more, and the list stays
     ReturningCoordinator,
     /// A replica borrows checkpoints that cannot be read, and falls back on its own
     BadLoan,
@@ -188,10 +188,8 @@ pub enum Scenario {
     GatewayOnACopy,
     /// A leader with other logs is left out, and halts nobody
     LeaderOnOtherLogs,
-    /// A coordinator that remembers what never happened in a running cluster says so, and stops nobody
-    ForeignDisk,
     /// The loss of a write that no superstep had taken is noticed
-    LostWaitingWrite,
+    LostWaitingWrite = 93,
     /// A feed that is resumed while its replica is being dropped tells nothing twice
     OrphanedFeed,
     /// A feed misses nothing on a gateway that has not read how the number of replicas changed
@@ -200,42 +198,32 @@ pub enum Scenario {
     FilledPlace,
     /// A gateway on a copy of the logs gives no read a floor from them
     ReadOnACopy,
-    /// The loss of a write is noticed though every node stopped as it was acknowledged
-    LostYoungWrite,
-    /// The loss of the last superstep is noticed though every disk but one is lost with it
-    ShortRollback,
+    /// A seat on an old disk makes no majority with two that missed the last write and superstep
+    OldSeat,
     /// A halt on a changed update log ends though the log was put back while it was out of reach
-    MendedUnseen,
+    MendedUnseen = 100,
     /// A halt on the loss of a write that came during the epoch ends when the log is put back
     MendedBeyondCutoff,
-    /// The loss of a write is noticed though the store was out, and a witness has forgotten it
-    LostWriteWithoutStore,
-    /// The loss of the last superstep is noticed though the store was out, and the leader's disk is lost
-    ShortRollbackWithoutStore,
-    /// A start with only the witness that missed a lost write waits, and halts when another returns
-    AbsentWitnesses,
     /// The store gets about one anchor a second, and keeps only the last
-    FewAnchors,
-    /// Nothing is acknowledged or shown while most witnesses are away
-    NoWitness,
-    /// A witness that has lost its disk makes no majority with one that missed a lost write
-    EmptyWitness,
-    /// Once most witnesses have lost their disks, nothing is acknowledged until an operator accepts that
-    ForgetfulWitnesses,
-    /// Witnesses that start without the store acknowledge nothing, since it may say that their logs were replaced
+    FewAnchors = 105,
+    /// Nothing is acknowledged or shown while most seats are away
+    NoQuorum,
+    /// Nor does one on an empty disk
+    EmptySeat,
+    /// Once most seats have lost their disks, nothing is acknowledged until an operator accepts that
+    EmptiedSeats,
+    /// Coordinators that start without the store confirm nothing, since it may say that their logs were replaced
     UnseenRebuild,
     /// Coordinators can be added or moved, and a loss at that moment is noticed
-    ChangedWitnesses,
+    ChangedCoordinators,
     /// The loss of a write is noticed by coordinators that never stopped
     LossWithoutStart,
-    /// Nothing is served in the place of a write that the log has lost under running coordinators
+    /// Nothing is served in the place of a write that the log has lost
     StoppedGateway,
-    /// A loss halts the cluster however long after it the only witness returns
-    LateWitness,
-    /// The same when both logs have gone back
-    LateWitnessOfBoth,
+    /// Two old disks lose nothing while the third seat that had a write is up
+    TwoOldSeats,
     /// A worker that can read neither a chunk nor the log's copy of it is left out
-    CopyOutOfReach,
+    CopyOutOfReach = 115,
     /// A gateway's later write does not hide the loss of an earlier one while the workers are away
     LaterWrite,
     /// Numbers and cutoffs go on upwards though the control log has lost supersteps that nobody remembers
@@ -258,10 +246,8 @@ pub enum Scenario {
     MovedWindow,
     /// A loss that only the store knows of halts the cluster however late the store returns
     LateStore,
-    /// A list of coordinators that shrinks while one is down does not hide the loss of a write
-    FewerWitnesses,
     /// Workers join and leave with no new epoch, and every read is answered
-    LiveResize,
+    LiveResize = 128,
     /// A node is lost just as a term begins
     BrokenHandover,
     /// A feed has no gap though the worker with its changes has left
@@ -316,14 +302,12 @@ pub enum Scenario {
     CutOffZone,
     /// A repair takes back the results that some homes had staged
     UndoneResults,
-    /// Small witnesses' disks fill while the store is down, full or forgetful, and writes resume once it is mended
-    FullWitnesses,
-    /// Small witnesses' disks do not fill for a lost replica, a full coordinator, or one that lacks the store
-    SparedWitnesses,
-    /// Each witness's disk is damaged in turn while no checkpoint can be saved, and the logs can still be rebuilt
-    DamagedWitnesses,
-    /// A leader that reaches only a deposed broker halts nothing
-    DeposedBroker,
+    /// Seats' small disks fill while the store is down, full or forgetful, and writes resume once it is mended
+    FullSeats,
+    /// Seats' small disks do not fill for a lost replica, a full seat, or a coordinator that lacks the store
+    SparedSeats,
+    /// A leader that reaches only a deposed leader of the log halts nothing
+    DeposedLeader = 159,
     /// The store loses the bases of a running epoch, which saves new ones
     LostBases,
     /// A store that fills costs no epoch, and checkpoints resume once it has room

@@ -54,7 +54,7 @@ impl Scenario {
     pub fn run_with(self, core: CoreKind, log: LogKind, seed: u64, is_traced: bool) -> Report {
         let world = World::on(core, mix_all([seed, self as u64]), is_traced);
         world.set_deadline(DEADLINE);
-        if log == LogKind::Replicated {
+        if log == LogKind::Replicated || self.needs_seats() {
             Seats::start(&world);
         }
         Report::of(&world, self.play(&world))

@@ -35,13 +35,13 @@ impl Scenario {
                 setup.settings.programs.push(Brittle::NAME.into());
                 return setup;
             }
-            Self::FullWitnesses | Self::SparedWitnesses | Self::DamagedWitnesses | Self::LostBases => {
+            Self::FullSeats | Self::SparedSeats | Self::LostBases => {
                 return full_disks::setup(rng);
             }
             Self::FullStore | Self::FullLogs | Self::FullWorkers => return small_disks::setup(rng),
-            Self::DeposedBroker => return deposed_broker::setup(rng),
             Self::LossesDuringFullRuns => return refills::setup_for_full_runs(rng),
             Self::LossesInAnOutage => return refills::setup_for_an_outage(rng),
+            Self::DeposedLeader => return deposed_leader::setup(rng),
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses
             | Self::CheckedRepair
@@ -126,33 +126,18 @@ impl Scenario {
             Self::WrongDates => settings.window = Some(pick(rng, [20, 700, 604_800])),
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             // A simulated log cannot go back to before a trim.
-            Self::RolledBackLogs
-            | Self::ShortRollback
-            | Self::ShortUpdateLog
-            | Self::RememberingStart
-            | Self::ForgottenSupersteps => {
+            Self::RolledBackLogs | Self::ShortUpdateLog | Self::RememberingStart | Self::ForgottenSupersteps => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
                 setup.replicas = pick(rng, [1, 1, 2]);
             }
-            Self::LostWaitingWrite | Self::LostYoungWrite | Self::FilledPlace => {
+            Self::LostWaitingWrite | Self::FilledPlace => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
-            Self::EmptyWitness | Self::ForgetfulWitnesses | Self::ChangedWitnesses | Self::LossWithoutStart => {
-                settings.trim_after = None
+            Self::ChangedCoordinators | Self::LossWithoutStart => settings.trim_after = None,
+            Self::StoppedGateway | Self::LateStore | Self::LaterWrite | Self::RememberingGateway => {
+                (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
-            Self::LostWriteWithoutStore
-            | Self::ShortRollbackWithoutStore
-            | Self::AbsentWitnesses
-            | Self::LateWitnessOfBoth => {
-                (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
-            }
-            Self::StoppedGateway
-            | Self::LateWitness
-            | Self::LateStore
-            | Self::LaterWrite
-            | Self::RememberingGateway => (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2])),
-            Self::ForeignDisk => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
             Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::LostCrossing | Self::RecoveredCrossing => (settings.limits, setup.replicas) = (Limits::default(), 2),
@@ -247,14 +232,8 @@ impl Scenario {
             setup.replicas = pick(rng, [1, 2, 2, 3]);
             setup.workers = setup.workers.min(8 / setup.replicas);
         }
-        if self == Self::FewerWitnesses {
-            (setup.coordinators, setup.settings.trim_after) = (3, None);
-        }
         if self.has_any_number_of_coordinators() {
             setup.coordinators = pick(rng, [2, 3]);
-        }
-        if matches!(self, Self::NoWitness | Self::AbsentWitnesses) {
-            setup.are_coordinators_told = rng.bool();
         }
         setup
     }
@@ -271,9 +250,13 @@ impl Scenario {
     fn has_any_number_of_coordinators(self) -> bool {
         use Scenario::*;
         let storms = [Storm, ReplicatedStorm, StormSuspicion, StormConverging, ImportStorm];
-        let losses = [RolledBackLogs, LostYoungWrite, FilledPlace, LostWriteWithoutStore, ShortRollbackWithoutStore];
-        let witnesses = [AbsentWitnesses, EmptyWitness, ForgetfulWitnesses, UnseenRebuild, NoWitness, FewAnchors];
-        let late_losses = [LateWitness, LateWitnessOfBoth, LateStore, RememberingGateway];
-        storms.iter().chain(&losses).chain(&witnesses).chain(&late_losses).any(|&scenario| scenario == self)
+        storms.contains(&self)
+            || [RolledBackLogs, FilledPlace, UnseenRebuild, FewAnchors, LateStore, RememberingGateway].contains(&self)
+    }
+
+    /// Whether it is about the real log, and so never runs on the model.
+    pub fn needs_seats(self) -> bool {
+        use Scenario::*;
+        [OldSeat, EmptySeat, TwoOldSeats, EmptiedSeats, NoQuorum, FullSeats, SparedSeats].contains(&self)
     }
 }

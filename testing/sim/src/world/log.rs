@@ -1,6 +1,7 @@
 //! A log whose failed appends may land late or twice, and whose end may seem to go back.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -37,12 +38,14 @@ pub(crate) struct SimLog {
     grown: Event,
     /// How many bytes of untrimmed records it has room for. `None` is without end.
     pub size: Mutex<Option<u64>>,
+    /// Whether it is what a deposed leader has, which answers questions and can commit nothing.
+    pub is_deposed: AtomicBool,
 }
 
 impl SimLog {
     pub(super) fn new(party: Parties, is_record: &Arc<Watched<bool>>) -> Self {
-        let (records, trimmed_before, trimmed_at, grown, size) = Default::default();
-        Self { party, is_record: Arc::clone(is_record), records, trimmed_before, trimmed_at, grown, size }
+        let (records, trimmed_before, trimmed_at, grown, size, is_deposed) = Default::default();
+        Self { party, is_record: Arc::clone(is_record), records, trimmed_before, trimmed_at, grown, size, is_deposed }
     }
 
     /// The first so many records, kept apart from now on.
@@ -153,7 +156,8 @@ impl LogClient {
     }
 
     pub(super) fn is_muted(&self) -> bool {
-        self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party))
+        self.log.is_deposed.load(Ordering::Relaxed)
+            || self.world.mute.lock().is_some_and(|(nodes, logs)| nodes.meets(self.party) && logs.meets(self.log.party))
     }
 
     /// Why a script would have this append refused.
@@ -191,6 +195,11 @@ impl Log for LogClient {
     async fn end_hint(&self) -> Result<Position, LogError> {
         let mut rng = self.world.rng();
         self.request(move |log, _| if rng.u8(..3) == 0 { rng.u64(..=log.end()) } else { log.end() }).await
+    }
+
+    async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
+        // A script mutes a node to keep it from any proof of the end.
+        if self.is_muted() { self.append(filler).await } else { self.request(|log, _| log.end()).await }
     }
 
     async fn check_appends(&self) -> Result<(), LogError> {

@@ -9,7 +9,6 @@ mod process;
 mod replicated;
 mod scheduler;
 mod store;
-mod witness_disk;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -36,7 +35,6 @@ pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 pub(crate) use self::replicated::{Files, SEATS, Seats};
 use self::scheduler::{Scheduler, Thread};
 pub(crate) use self::store::{ANCHORS, Bucket, CHECKPOINTS, FAILED_STORE_REQUESTS, REFUSED_PUTS};
-pub(crate) use self::witness_disk::SimDisk;
 
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);

@@ -16,8 +16,7 @@ use super::observer::attributed;
 use super::replicated::RecordedClient;
 use super::scheduler::Thread;
 use super::store::StoreClient;
-use super::witness_disk::DiskClient;
-use super::{Bucket, Parties, SimDisk, SimLog, World};
+use super::{Bucket, Parties, SimLog, World};
 
 pub(crate) const BACKGROUND_JOBS: &str = "background jobs";
 const BLOCKING_TIMES: (Duration, Duration) = (Duration::from_micros(10), Duration::from_millis(2));
@@ -56,7 +55,7 @@ impl Process {
         })
     }
 
-    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>, witness_disk: &Arc<SimDisk>) -> Host {
+    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>) -> Host {
         let (world, party) = (&self.world, Parties::node(self.node));
         let log = |log: &Arc<SimLog>| -> Arc<dyn Log> {
             let model = LogClient { world: world.clone(), party, log: log.clone() };
@@ -72,7 +71,6 @@ impl Process {
             control: log(&control),
             store: store(Some(party), Arc::clone(&world.store)),
             cache: store(None, Arc::clone(disk)),
-            witness: Arc::new(DiskClient { world: world.clone(), disk: Arc::clone(witness_disk) }),
         }
     }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
 use tidewater_compute::shard::{MarkNotes, address, send_call_record};
-use tidewater_host::{Host, LogError, RETRY_PAUSE};
+use tidewater_host::{Host, LogError, LogName, RETRY_PAUSE};
 use tidewater_model::{CallRecord, Change, Position, Record, Update};
-use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::{ControlState, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::log_fault::trial;
 use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
@@ -48,8 +48,6 @@ pub(super) struct LogApplier {
     read_ahead: ReadAhead,
     wave_bytes_max: u64,
     sequencer: Sequencer,
-    /// The records that have been sent since the last declaration.
-    taken: LogRange,
     phase: Phase,
     portions: Portions,
     /// When the present superstep began, and how many updates its records have had so far.
@@ -109,8 +107,6 @@ pub(super) struct Applied {
     pub is_meeting: bool,
     /// Whether it passes over a cutoff that another replica may show.
     pub is_leap: bool,
-    /// The records that it has taken, without those that an earlier epoch declared.
-    pub taken: LogRange,
 }
 
 impl LogApplier {
@@ -140,7 +136,6 @@ impl LogApplier {
             wave_bytes_max,
             conditions: SentConditions::after(sequencer.position()),
             sequencer,
-            taken: LogRange::empty(declared.cutoff),
             phase: Phase::Idle,
             portions: Portions::default(),
             began: Duration::ZERO,
@@ -240,7 +235,10 @@ impl LogApplier {
             }
             short_checks =
                 if self.host.updates.end_hint().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
-            if short_checks > SHORT_LOG_CHECKS_MAX {
+            // A deposed leader of the log goes on giving its own end.
+            if short_checks > SHORT_LOG_CHECKS_MAX
+                && self.host.updates.proven_end(trial(LogName::Updates)).await.is_ok_and(|end| end < cutoff)
+            {
                 let how = format!("it {} {cutoff}, which has been served", LogError::SHORTFALL);
                 return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.awaited)));
             }
@@ -360,9 +358,6 @@ impl LogApplier {
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
-            if logged.position > self.taken.until {
-                self.taken = self.taken.and(RecordId { position: logged.position, checksum: logged.checksum });
-            }
             self.updates += logged.record.updates();
             self.sequencer.enter(&mut logged, &self.epoch.settings);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
@@ -500,7 +495,6 @@ impl LogApplier {
             is_portion: full_run.is_none() && self.read_ahead.bytes() / UPDATE_BYTES >= self.portion(),
             is_meeting: self.meeting == Some(sequencer.position()),
             is_leap: false,
-            taken: std::mem::replace(&mut self.taken, LogRange::empty(sequencer.position())),
         }
     }
 

@@ -1,15 +1,13 @@
 //! Logging a superstep's declaration and its completion, while the workers compute.
 //!
-//! An anchored declaration is enough to keep what is shown from going back: every later epoch goes on above the highest
-//! declaration, whether or not that was completed. So the record that completes a superstep needs no vote of its own.
+//! A logged declaration keeps what is shown from going back: every later epoch goes on above the highest declaration,
+//! whether or not that was completed.
 
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::quorum::{await_anchored, await_majority};
 use tidewater_host::{Task, Watched};
-use tidewater_protocol::anchor::{Depth, LogRange, Motion};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::error::EpochError;
 
@@ -44,17 +42,12 @@ pub(super) struct PendingRecord {
 }
 
 impl PendingRecord {
-    /// Starts to log the declaration of a superstep that has taken these records, and to have both anchored.
-    pub(super) fn declaration(
-        control: &Control,
-        record: ControlRecord,
-        taken: LogRange,
-        pairing: Option<Rendezvous>,
-    ) -> Self {
-        Self::spawn(control, declare(control.clone(), record, taken, pairing))
+    /// Starts to log a superstep's declaration.
+    pub(super) fn declaration(control: &Control, record: ControlRecord, pairing: Option<Rendezvous>) -> Self {
+        Self::spawn(control, declare(control.clone(), record, pairing))
     }
 
-    /// Starts to log a superstep's completion, as soon as its declaration is anchored.
+    /// Starts to log a superstep's completion, as soon as its declaration is logged.
     pub(super) fn completion(
         control: &Control,
         record: ControlRecord,
@@ -64,7 +57,7 @@ impl PendingRecord {
         Self::spawn(control, complete(control.clone(), record, declaration, pairing))
     }
 
-    /// Waits until the record has been read back, and a declaration anchored too.
+    /// Waits until the record has been read back.
     pub(super) async fn outcome(&self) -> Result<(), EpochError> {
         self.outcome.until(|outcome| outcome.clone()).await
     }
@@ -85,28 +78,14 @@ impl PendingRecord {
     }
 }
 
-async fn declare(
-    control: Control,
-    record: ControlRecord,
-    taken: LogRange,
-    pairing: Option<Rendezvous>,
-) -> Result<(), EpochError> {
+async fn declare(control: Control, record: ControlRecord, pairing: Option<Rendezvous>) -> Result<(), EpochError> {
     let mut timer = PhaseTimer::start(&control.host().runtime);
-    // A declaration binds every later epoch, so none may be made of records that have taken lost ones' places.
-    if !taken.is_empty() {
-        await_majority(&control, Motion::on_updates(taken, Depth::Read)).await.map_err(|_| EpochError::Unwitnessed)?;
-    }
-    timer.end("vote on records");
     if let Some(pairing) = pairing {
         pairing.arrive().await;
         timer.end("await completion");
     }
-    let declared = control.log(&record).await?;
+    control.propose(&record).await?;
     timer.end("append declaration");
-    if !await_anchored(&control, declared, taken).await? {
-        return Err(EpochError::Unwitnessed);
-    }
-    timer.end("vote on declaration");
     timer.log_record();
     Ok(())
 }
@@ -119,7 +98,7 @@ async fn complete(
 ) -> Result<(), EpochError> {
     let mut timer = PhaseTimer::start(&control.host().runtime);
     declaration.outcome().await?;
-    timer.end("await anchor");
+    timer.end("await own declaration");
     if let Some(pairing) = pairing {
         control.host().runtime.within(PAIRING_WAIT_MAX, pairing.arrive()).await;
         timer.end("await declaration");
@@ -139,7 +118,7 @@ mod tests {
     use super::*;
 
     /// The milliseconds at which a completion and the next declaration are logged, if they are ready at these.
-    fn logged_at(anchored_ms: u64, declared_ms: u64) -> [u128; 2] {
+    fn logged_at(completed_ms: u64, declared_ms: u64) -> [u128; 2] {
         let cluster = MemoryCluster::default();
         cluster.block_on(async {
             let control = Control::connect(&cluster.host()).await.unwrap();
@@ -147,15 +126,15 @@ mod tests {
             let began = runtime.now();
             let start = control.last_record().position;
             let (first, second) = Rendezvous::pair();
-            let anchoring = runtime.sleep(Duration::from_millis(anchored_ms));
+            let completing = runtime.sleep(Duration::from_millis(completed_ms));
             let previous = PendingRecord::spawn(&control, async {
-                anchoring.await;
+                completing.await;
                 Ok(())
             });
             let _completion = PendingRecord::completion(&control, ControlRecord::Marker, previous, Some(first));
             let declaring = async {
                 runtime.sleep(Duration::from_millis(declared_ms)).await;
-                PendingRecord::declaration(&control, ControlRecord::Marker, LogRange::empty(0), Some(second))
+                PendingRecord::declaration(&control, ControlRecord::Marker, Some(second))
             };
             let time_of = async |record| {
                 control.read_until(start + record).await.unwrap();

@@ -1,13 +1,11 @@
 //! Taking the whole update log in the first superstep after a leap of the numbers.
 //!
-//! If the control log has gone back together with every witness, supersteps may have been shown that nobody remembers.
+//! If the control log has gone back on most seats, further than the store can tell, supersteps may have been shown that nobody remembers.
 //! The leap puts the next number above theirs, and this puts its cutoff at or beyond theirs.
 
 use futures::TryFutureExt;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::quorum::await_majority;
 use tidewater_model::{Position, Record};
-use tidewater_protocol::anchor::{Depth, LogRange, Motion};
 
 use super::read_ahead::ReadAhead;
 use crate::limits::leader_log_end::SILENCE_MAX;
@@ -29,8 +27,6 @@ impl LogEnd {
     pub(super) async fn await_record(&mut self, read_ahead: &ReadAhead, reached: Position) -> bool {
         let host = self.control.host();
         if self.position.is_none() {
-            // The filler must not take a lost write's place. Nobody can object to an empty range.
-            drop(await_majority(&self.control, Motion::on_updates(LogRange::empty(0), Depth::Read)).await);
             let end = host.updates.proven_end(Record::Advance(0).encode()).or_else(|_| host.updates.end_hint());
             self.position = Some(end.await.unwrap_or(reached));
         }

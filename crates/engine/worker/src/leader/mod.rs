@@ -23,7 +23,6 @@ mod restart;
 mod scheduler;
 mod sequencer;
 mod shared_cutoffs;
-mod shortfall;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -177,11 +176,6 @@ impl Leader {
     /// there is something to do.
     pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
-        if outcome.as_ref().is_err_and(EpochError::is_shortfall)
-            && !Box::pin(shortfall::is_confirmed(&self.control)).await
-        {
-            return Err(EpochError::Unwitnessed);
-        }
         // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
         if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_superseded(&self.epoch).await? {
             return Err(EpochError::Superseded);
@@ -208,7 +202,7 @@ impl Leader {
         is_ordinary && matches!(self.applier.await_record().now_or_never(), Some(Ok(())))
     }
 
-    /// Starts to log that every worker has staged the confirmed superstep, once that is anchored.
+    /// Starts to log that every worker has staged the confirmed superstep.
     pub fn begin_completion(&mut self) {
         assert!(self.completing.is_none(), "only one superstep is staged at a time");
         let record = ControlRecord::Complete {
@@ -381,16 +375,16 @@ impl Leader {
         self.cadence.note_superstep(self.now());
     }
 
-    /// Fixes the cutoff. The declaration is logged and anchored while the workers compute.
+    /// Fixes the cutoff. The declaration is logged while the workers compute.
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
-        let (now, taken) = (self.now(), applied.taken);
+        let now = self.now();
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
         let record = ControlRecord::Declare {
             epoch: self.epoch.number,
             term: self.epoch.term.number,
             declaration: self.scheduler.declared(),
         };
-        self.declaring = Some(PendingRecord::declaration(&self.control, record, taken, self.pairing.take()));
+        self.declaring = Some(PendingRecord::declaration(&self.control, record, self.pairing.take()));
         plan
     }
 

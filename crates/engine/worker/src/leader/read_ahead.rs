@@ -179,7 +179,7 @@ async fn fill(
         match next(&mut *reader, seen).await {
             Ok(entry) if checksum(0, &entry.payload) != last.checksum => return Err(not_checkpointed(last)),
             Ok(_) => {}
-            // The checkpoint holds this record, so damage to it loses nothing. The witnesses tell whether the log is another.
+            // The checkpoint holds this record, so damage to it loses nothing. The anchors tell whether the log is another.
             Err(EpochError::LogChanged(..)) if log.end_hint().await.is_ok_and(|end| end >= position) => {
                 reader = log.read_after(position);
             }

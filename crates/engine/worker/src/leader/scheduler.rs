@@ -166,7 +166,6 @@ impl Scheduler {
             is_portion,
             is_meeting,
             is_leap,
-            taken: _,
         } = applied;
         // After a repair, the workers may be behind the last declaration.
         let is_undone = self.previous.as_ref().is_some_and(|previous| previous.stamp.cutoff < self.declared.cutoff);

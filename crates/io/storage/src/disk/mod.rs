@@ -164,12 +164,12 @@ fn change(path: &Path, change: impl FnOnce(&File) -> io::Result<()>) -> io::Resu
 
 /// Makes a folder and those above it, such that a power cut leaves them all.
 fn create_durably(folder: &Path) -> io::Result<()> {
-    if !folder.is_dir() {
-        folder.parent().map(create_durably).transpose()?;
-        fs::create_dir_all(folder)?;
-        sync_name(folder)?;
-    }
-    Ok(())
+    fs::create_dir_all(folder)?;
+    // Whoever made the folders above it may not have synced their names. One that cannot be synced is none of ours.
+    let is_not_ours = |error: &io::Error| {
+        matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem)
+    };
+    folder.ancestors().map(sync_name).filter(|outcome| !outcome.as_ref().is_err_and(is_not_ours)).collect()
 }
 
 fn sync_name(path: &Path) -> io::Result<()> {

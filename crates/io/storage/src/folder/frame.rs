@@ -50,11 +50,6 @@ pub(super) fn take_mended_record(bytes: &mut Bytes, position: Position) -> Optio
     Some(take(bytes, length))
 }
 
-/// What the payload would be, if a record began at the front of `bytes`.
-pub(super) fn unchecked_payload(bytes: &[u8]) -> Option<&[u8]> {
-    payload(bytes, heading(bytes)?.0)
-}
-
 /// The length, the checksum and the locator.
 fn heading(mut bytes: &[u8]) -> Option<(u32, u64, u32)> {
     Some((bytes.try_get_u32_le().ok()?, bytes.try_get_u64_le().ok()?, bytes.try_get_u32_le().ok()?))

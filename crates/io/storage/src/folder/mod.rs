@@ -33,7 +33,7 @@ use crate::{OpenError, check_size, in_time, on_thread, tail};
 use reader::FolderCursor;
 use segments::{Layout, Segments};
 use watch::FolderWatch;
-pub use witness::FolderWitnessDisk;
+pub use witness::CoordinatorFolder;
 use writer::Writer;
 
 /// A seek scans at most this much, and a trim frees this much at a time.

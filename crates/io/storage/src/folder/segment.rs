@@ -397,17 +397,6 @@ pub(super) fn new_header(before: Position, segment_bytes: u64) -> Vec<u8> {
     encode_header(before, start.offset + segment_bytes.max(1), start)
 }
 
-/// Makes this the only record of an old segment, in place. That needs no room, but it is not atomic.
-pub(super) fn overwrite(path: &Path, before: Position, payload: Bytes) -> Result<(), LogError> {
-    let frame = encode_records(before, &[payload]);
-    let end = Place { offset: (HEADER_BYTES + frame.len()) as u64, position: before + 1 };
-    let write = |file: File| {
-        file.write_all_at(&[encode_header(before, end.offset, end), frame].concat(), 0)?;
-        file.set_len(end.offset).and_then(|()| file.sync_all())
-    };
-    File::options().write(true).open(path).and_then(write).map_err(|error| unavailable(path, &error))
-}
-
 fn encode_header(before: Position, full_at: u64, mark: Place) -> Vec<u8> {
     let words = [VERSION, before, full_at, mark.offset, mark.position].map(u64::to_le_bytes).concat();
     [&MAGIC[..], &words, &checksum(0, &words).to_le_bytes()].concat()

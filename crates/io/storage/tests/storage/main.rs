@@ -11,4 +11,3 @@ mod s3_faults;
 mod s3_protocol;
 mod s3_store;
 mod servers;
-mod witness_disk;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, join5};
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogName, LogSeat, PerLog, Task};
+use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::log_fault::{LogFault, probe};
@@ -27,7 +28,6 @@ use self::zones::ZoneLayout;
 pub use self::zones::{ZoneHarm, ZoneLoss};
 use crate::limits::health::{PROBE_LIMIT, PROBE_PAUSE, ZONE_PROBE_PAUSE};
 use crate::read::Reader;
-use crate::write::Doubt;
 
 /// The state of the cluster and of the way to it. Where several of these hold, the first is reported.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -230,7 +230,11 @@ impl Prober {
     fn known(&self, replica: usize) -> Known {
         let latest = self.reader.latest_of(replica);
         let doubt = self.reader.0.check.doubt();
-        let found_loss = if let Some(Doubt::Halted(reason)) = &doubt { Some(reason.clone()) } else { None };
+        let found_loss = if let Some(Doubt::Closed(reason) | Doubt::WentBack(reason)) = &doubt {
+            Some(reason.clone())
+        } else {
+            None
+        };
         self.reader.control().read(|state| Known {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),

@@ -26,6 +26,7 @@ use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::LogCheck;
 use tidewater_host::{Host, LogError, Semaphore, Task};
 use tidewater_model::{Position, Superstep, Time, VertexId};
 use tidewater_programs::Row;
@@ -46,7 +47,6 @@ use self::selector::ReplicaSelector;
 pub(crate) use self::view::{ReplicaView, View};
 use crate::clock::{ClusterClock, Present, WrongClock};
 use crate::limits::read::{PIN_REQUESTS_MAX, READ_LIMIT, READ_RETRY_PAUSE};
-use crate::write::LogCheck;
 
 /// How recent an answer must be.
 #[derive(Clone, Copy, Debug, Default)]
@@ -168,7 +168,17 @@ impl Reader {
         ];
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
         let (host, control, lookups) = (host.clone(), control.clone(), Lookups::new(host));
-        Self(Arc::new(ReaderState { host, control, selector, clock, lookups, pin_requests, check, common_floor, _tasks }))
+        Self(Arc::new(ReaderState {
+            host,
+            control,
+            selector,
+            clock,
+            lookups,
+            pin_requests,
+            check,
+            common_floor,
+            _tasks,
+        }))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
@@ -212,7 +222,7 @@ impl Reader {
     pub async fn common_floor(&self, wait: Duration) -> Result<Superstep, ReadError> {
         let ReaderState { host, common_floor, check, .. } = &*self.0;
         let limit = wait.max(READ_LIMIT);
-        let (floor, checked) = join(host.runtime.within(limit, common_floor.find()), check.await_sound(limit)).await;
+        let (floor, checked) = join(host.runtime.within(limit, common_floor.find()), check.await_own(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
         checked?;
         Ok(floor)

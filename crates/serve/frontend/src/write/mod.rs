@@ -4,22 +4,22 @@
 //! shifts the positions of a restored cluster, and [`Appends`](tidewater_cluster::log::Appends) notes whether it failed.
 
 mod backlog;
-mod log_check;
 mod outcomes;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::LogCheck;
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Log, LogError, LogName, Semaphore, Store, StoreError};
 use tidewater_model::{BulkChunk, Position, Record, Time};
+use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::log_fault::trial;
 use tidewater_protocol::record_id::RecordId;
 
 pub use self::backlog::Drain;
-pub(crate) use self::log_check::{Doubt, LogCheck};
 pub use self::outcomes::{OutcomeUnknown, Outcomes, ReadSources};
 use crate::limits::write::{CHECK_LIMIT, LOOK_UP_LIMIT, LOOK_UPS_MAX};
 
@@ -58,10 +58,9 @@ impl Writer {
 
     /// Logs an encoded record, and returns its position once it is durable.
     pub async fn append(&self, record: Bytes) -> Result<Position, LogError> {
-        self.0.check.await_sound(CHECK_LIMIT).await?;
+        let pass = self.0.check.await_sound(CHECK_LIMIT).await?;
         let position = self.log().append(record.clone()).await?;
-        self.0.check.note_write(RecordId::new(position, &record));
-        Ok(position)
+        self.0.check.note_write(pass, RecordId::new(position, &record)).map(|()| position)
     }
 
     /// The update log, for code that takes any log.
@@ -78,6 +77,11 @@ impl Writer {
     /// Whether the coordinators have said that this gateway's logs are not the cluster's.
     pub fn has_foreign_logs(&self) -> bool {
         self.0.check.doubt() == Some(Doubt::Foreign)
+    }
+
+    /// Fails unless the control log is known to be the cluster's. An order in any other would be lost.
+    pub async fn ensure_own_control_log(&self) -> Result<(), LogError> {
+        self.0.check.await_own(CHECK_LIMIT).await
     }
 
     /// The control log, which takes operators' orders, and says which chunks are kept.

@@ -26,7 +26,9 @@ pub async fn await_order(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    let writer = cluster.writer(ORDER_LIMIT).await?;
+    writer.ensure_own_control_log().await?;
+    let control = writer.control();
     if let Some(value) = request.headers().get(ORDERS_REVISION_HEADER) {
         let given = value.to_str().ok().and_then(|text| text.parse::<u64>().ok());
         let given = given.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;

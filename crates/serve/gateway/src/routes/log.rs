@@ -20,9 +20,9 @@ use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::cluster::orders::in_time;
 use crate::cluster::entries::next_entry;
 use crate::cluster::exported_log::ExportedLog;
+use crate::cluster::orders::in_time;
 use crate::http::Query;
 use crate::http::streaming::{BodySender, ensure_framed, stream};
 use crate::limits::{LOG_BUFFER_BYTES, Resource};
@@ -97,7 +97,9 @@ pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Re
 /// The control log as far as this gateway can read it. It waits for no quorum, so that what is left of a log can be saved.
 pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
     if cluster.writer(Wanted::LATEST.wait()).await?.has_foreign_logs() {
-        return Err(Refusal::unavailable("this gateway's logs are not the cluster's: they are an old copy, or have gone back"));
+        return Err(Refusal::unavailable(
+            "this gateway's logs are not the cluster's: they are an old copy, or have gone back",
+        ));
     }
     let (control, end) =
         (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end_hint().await?);

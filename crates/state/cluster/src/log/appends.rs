@@ -93,6 +93,10 @@ impl Log for ObservedLog {
         self.log.copies().await
     }
 
+    async fn is_filling(&self) -> bool {
+        self.log.is_filling().await
+    }
+
     async fn seats(&self) -> Option<Vec<LogSeat>> {
         self.log.seats().await
     }

@@ -56,7 +56,7 @@ impl BeforeLeaps {
         Box::new(Reader { host: host.clone(), copy: self, log, position, unread: VecDeque::new() })
     }
 
-    pub(super) async fn get(self, store: &dyn Store, first: Position) -> Result<Vec<Entry>, StoreError> {
+    async fn get(self, store: &dyn Store, first: Position) -> Result<Vec<Entry>, StoreError> {
         shelf::get(store, &self.records_folder(), first).await
     }
 

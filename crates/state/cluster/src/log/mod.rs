@@ -2,15 +2,13 @@
 
 mod appends;
 mod before_leaps;
-mod ends;
+mod check;
 mod first;
 mod restored;
 mod shelf;
-mod spilled;
 
 pub use self::appends::{Appends, find_fault, is_free_of};
 pub use self::before_leaps::BeforeLeaps;
-pub use self::ends::WitnessedEnds;
+pub use self::check::{LogCheck, Pass, ask_coordinators, await_refusal};
 pub use self::first::first_appended;
 pub use self::restored::{Prefix, Segment, with_whole_log};
-pub use self::spilled::Spilled;

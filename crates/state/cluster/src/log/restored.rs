@@ -101,6 +101,10 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
         self.host.updates.copies().await
     }
 
+    async fn is_filling(&self) -> bool {
+        self.host.updates.is_filling().await
+    }
+
     async fn seats(&self) -> Option<Vec<LogSeat>> {
         self.host.updates.seats().await
     }

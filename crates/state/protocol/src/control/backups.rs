@@ -120,7 +120,7 @@ impl ControlState {
         })
     }
 
-    /// The same for a rebuild. Witnesses may lack the records after a replica's older checkpoints, so it is also given
+    /// The same for a rebuild. The seats may lack the records after a replica's older checkpoints, so it is also given
     /// those of the other replicas, disputed ones and shadows apart, and a backup's that no epoch has taken over yet.
     pub fn held_for_rebuild(&self) -> Option<Held> {
         let mut held = self.held(0, 0)?;

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_host::Room;
 use tidewater_model::Position;
 
 use super::replica::{Checkpoint, ReplicaState};
@@ -28,22 +27,6 @@ impl ControlState {
     /// that a backup falls back on if they differ. The log after each is kept too.
     pub fn reserved_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         self.kept.reserves.values().flatten().chain(&self.agreed)
-    }
-
-    /// The cutoff of the checkpoint that a rebuild would start from, or 0.
-    pub fn rebuilt_cutoff(&self) -> Position {
-        let newest = self.newest_checkpoints(Position::MAX).first().map(|newest| newest.cutoff);
-        newest.or(self.replicas.iter().filter_map(ReplicaState::saved_cutoff).min()).unwrap_or(0)
-    }
-
-    /// The position after which witnesses keep the update log for a rebuild, given which checkpoints are whole.
-    ///
-    /// They always keep what each carrying replica's [fallback](ReplicaState::fallback_cutoff) needs. With room, they keep
-    /// what any kept checkpoint needs. Without, that would stop all writes for the sake of a third checkpoint, or of a
-    /// replica that has been away for a disk's worth of records.
-    pub fn witnessed_after(&self, room: Room, is_whole: impl Fn(&Checkpoint) -> bool) -> Position {
-        let fallback = self.carrying_replicas().map(|it| it.fallback_cutoff(&is_whole)).min().flatten().unwrap_or(0);
-        if room == Room::Ample { self.oldest_kept_cutoff().min(fallback) } else { fallback }
     }
 
     /// The cutoff that every [carrying replica](Self::carrying_replicas) has saved, or 0.
@@ -74,10 +57,6 @@ impl ControlState {
             Some(parts) => checkpoint.is_whole_in(listed, parts),
             None => checkpoint.first_names().iter().all(|name| listed.contains(&checkpoint.key_of(name))),
         }
-    }
-
-    fn oldest_kept_cutoff(&self) -> Position {
-        self.checkpoints().chain(self.reserved_checkpoints()).map(|kept| kept.cutoff).min().unwrap_or(0)
     }
 
     /// How many parts a checkpoint's bases have between them, if that has been logged.

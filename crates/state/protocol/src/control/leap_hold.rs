@@ -51,12 +51,6 @@ impl LeapHold {
 }
 
 impl ControlState {
-    /// The records that lead from the last checkpoint before the first leap to the graph just before it.
-    pub fn records_before_leap(&self) -> Option<RangeInclusive<Position>> {
-        let saved = self.leap_hold.checkpoints.first().map_or(0, |newest| newest.cutoff);
-        Some(saved.max(self.restored_cutoff()) + 1..=self.leap_hold.way_back()?.last)
-    }
-
     /// What must be kept of the update log for each leap that is held, the later one first.
     pub fn ways_back(&self) -> impl Iterator<Item = WayBack> {
         [&self.later_leap_hold, &self.leap_hold].into_iter().filter_map(LeapHold::way_back)

@@ -1,4 +1,4 @@
-//! Anchored records that a witness has found the update log to lack.
+//! Anchored records that a coordinator has found the update log to lack.
 //!
 //! A loss that is logged here stops every replica however late it was found, until the log has the record again or an
 //! operator has given the anchor up.
@@ -19,7 +19,7 @@ const INHERITED: u64 = u64::MAX;
 pub struct LostWrites {
     /// Those that stop the cluster, each with what to say of it.
     open: BTreeMap<RecordId, Halt>,
-    /// Kept for good, since a witness may bring one up again at any time.
+    /// Kept for good, since a gateway may bring one up again at any time.
     accepted: BTreeSet<RecordId>,
 }
 
@@ -37,9 +37,9 @@ impl LostWrites {
         self.accepted().filter(|write| write.checksum != INHERITED).count()
     }
 
-    /// The positions of the writes that a copy of the log lacks, if it has all that witnesses had up to `witnessed`.
-    pub fn missing_from_copy(&self, witnessed: Position) -> BTreeSet<Position> {
-        self.open().filter(|write| write.position > witnessed).chain(self.accepted()).map(|it| it.position).collect()
+    /// The positions of the writes that a copy of the log lacks, if it has all that was acknowledged up to `confirmed`.
+    pub fn missing_from_copy(&self, confirmed: Position) -> BTreeSet<Position> {
+        self.open().filter(|write| write.position > confirmed).chain(self.accepted()).map(|it| it.position).collect()
     }
 
     pub fn is_accepted(&self, write: RecordId) -> bool {
@@ -85,7 +85,7 @@ impl ControlState {
         }
     }
 
-    /// Gives up the witnesses' anchors. Each may have reported the one loss by another record, so all are accepted.
+    /// Gives up the anchors. Each coordinator may have reported the one loss by another record, so all are accepted.
     pub(super) fn accept_losses(&mut self) {
         let LostWrites { open, accepted } = &mut self.lost_writes;
         accepted.extend(std::mem::take(open).into_keys());

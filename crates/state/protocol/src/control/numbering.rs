@@ -4,7 +4,7 @@
 //! its [`Turns`], and a number's last digit is its replica's.
 //!
 //! Every start of a whole cluster *leaps* to the present in microseconds, and numbers then rise more slowly than the clock.
-//! So they rise even after a restore, or if the control log has gone back together with every witness.
+//! So they rise even after a restore, or if the control log has gone back further than anybody remembers.
 //! See `journal/superstep-numbers.md`.
 
 #[cfg(test)]

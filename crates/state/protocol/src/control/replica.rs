@@ -187,13 +187,6 @@ impl ReplicaState {
         (are_independent(oldest, newest) && were_read_back).then_some(oldest.cutoff)
     }
 
-    /// The cutoff of the newest whole checkpoint that would be left if any object of the very newest were damaged.
-    pub fn fallback_cutoff(&self, is_whole: impl Fn(&Checkpoint) -> bool) -> Option<Position> {
-        let mut whole = self.checkpoints.iter().filter(|kept| is_whole(kept));
-        let newest = whole.next()?;
-        whole.find(|older| are_independent(older, newest)).map(|older| older.cutoff)
-    }
-
     /// The cutoff of its newest checkpoint.
     pub fn saved_cutoff(&self) -> Option<Position> {
         self.checkpoints.first().map(|newest| newest.cutoff)

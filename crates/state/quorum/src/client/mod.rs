@@ -250,6 +250,10 @@ impl Log for Client {
         Some(LogCopies { zones, required: rules::majority(self.voters.seats), controllers: None })
     }
 
+    async fn is_filling(&self) -> bool {
+        self.survey().await.iter().flatten().any(|status| status.is_filling)
+    }
+
     async fn seats(&self) -> Option<Vec<LogSeat>> {
         let survey = self.survey().await;
         let leader = survey.iter().flatten().filter(|it| it.is_in_office).max_by_key(|it| it.term);

@@ -11,6 +11,7 @@ use crate::status::{Room, SeatStatus, Status};
 impl Node {
     pub fn status(&self) -> Status {
         let summary = self.store().summary();
+        let bytes = summary.segments.iter().map(|segment| segment.bytes).sum();
         Status {
             seat: self.config.seat,
             address: self.address_of(self.config.seat),
@@ -19,13 +20,16 @@ impl Node {
             standing: self.standing(),
             room: self.room(),
             spare_bytes: self.free_bytes.saturating_sub(self.config.margin_bytes),
+            // A trim may have to wait for two checkpoints, which take longer the more has been logged.
+            is_filling: summary.segments.len() > 1
+                && self.free_bytes < self.config.margin_bytes.saturating_add(self.config.margin_bytes.max(bytes)),
             term: self.raft.term,
             leader: (self.raft.leader_id as usize).checked_sub(1),
             is_in_office: self.is_in_office(),
             first: summary.base.index + 1,
             committed: self.committed(),
             last: self.store().last(),
-            bytes: summary.segments.iter().map(|segment| segment.bytes).sum(),
+            bytes,
             problem: self.problem(),
             refusal: self.refusal(),
             peers: (0..self.peers.len()).map(|seat| self.seat_status(seat)).collect(),

@@ -5,11 +5,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 use tidewater_backup::archive::persist;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Log, LogError, LogName, PerLog};
+use tidewater_host::{LogError, LogName, PerLog};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::anchor::Anchors;
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::record_id::RecordId;
 
 /// Compares the logs, which have these `ends`, with the anchors in the store and in the witnesses' `notes`.
 ///
@@ -37,29 +36,11 @@ pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes], n
     for (log, range) in ranges.sorted().dedup() {
         let (name, until) = (super::describe(log), range.until);
         ensure!(until <= ends[log], "{name} ends at position {}, and had reached {until}", ends[log]);
-        ensure!(has(&**log.of(host), range).await?, "{name} has other records up to position {until} than it had");
+        let is_there = match range.is_in(&**log.of(host)).await {
+            Err(LogError::Trimmed(_)) => true,
+            outcome => outcome?,
+        };
+        ensure!(is_there, "{name} has other records up to position {until} than it had");
     }
     Ok(())
-}
-
-/// Whether a log has these very records, as far as it has not been trimmed.
-async fn has(log: &dyn Log, range: LogRange) -> Result<bool, LogError> {
-    if range.is_empty() {
-        return Ok(true);
-    }
-    let reading = async {
-        let (mut reader, mut read) = (log.read_after(range.after), LogRange::empty(range.after));
-        while read.until < range.until {
-            let entry = reader.next().await?;
-            read = read.and(RecordId::new(entry.position, &entry.payload));
-        }
-        Ok(read.sum == range.sum)
-    };
-    match reading.await {
-        Err(LogError::Trimmed(_)) => match range.last_record().is_in(log).await {
-            Err(LogError::Trimmed(_)) => Ok(true),
-            outcome => outcome,
-        },
-        outcome => outcome,
-    }
 }

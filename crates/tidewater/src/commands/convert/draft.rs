@@ -12,15 +12,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Address, Disk, LogName, Network, PerLog, Service, WitnessDisk};
+use tidewater_host::{Address, Disk, LogName, Network, PerLog, Service};
 use tidewater_model::Position;
 use tidewater_model::format::Format;
 use tidewater_quorum::{SeatWriter, Seating};
-use tidewater_storage::{FolderWitnessDisk, LogLabel};
+use tidewater_storage::{CoordinatorFolder, LogLabel};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 
-use crate::commands::rebuild::disks;
 use crate::seat;
 
 const REQUEST: Format = Format { name: "step of a conversion", tag: *b"TWcq", version: 1 };
@@ -54,8 +53,7 @@ pub enum Step {
 pub struct Drafter {
     dir: PathBuf,
     label: LogLabel,
-    /// It has the lock of the whole folder, too.
-    witness: Arc<FolderWitnessDisk>,
+    folder: CoordinatorFolder,
     draft: Mutex<Option<Draft>>,
 }
 
@@ -68,9 +66,9 @@ struct Draft {
 
 impl Drafter {
     pub async fn open(dir: &Path, label: &LogLabel) -> Result<Self> {
-        let witness = disks::open(dir).await?;
-        let witness = witness.with_context(|| format!("{} is in use, or was given twice", dir.display()))?;
-        Ok(Self { dir: dir.into(), label: label.clone(), witness, draft: Mutex::default() })
+        let folder = seat::lock_dir(dir).await?;
+        let folder = folder.with_context(|| format!("{} is in use, or was given twice", dir.display()))?;
+        Ok(Self { dir: dir.into(), label: label.clone(), folder, draft: Mutex::default() })
     }
 
     async fn take(&self, origin: u64, step: Step) -> Result<Bytes> {
@@ -80,7 +78,7 @@ impl Drafter {
         let own = draft.as_mut().filter(|draft| draft.origin == origin).map(|draft| &mut draft.writers);
         match (step, own) {
             // A damaged disk has no anchors to show, and the others must do.
-            (Step::ShowAnchors, _) => return Ok(self.witness.summary().await.unwrap_or_default().note),
+            (Step::ShowAnchors, _) => return Ok(self.folder.witness_note().unwrap_or_default()),
             (Step::Begin { label, seat, seats, firsts }, _) => {
                 ensure!(label == self.label.as_str(), "its settings have another `log`");
                 *draft = None;

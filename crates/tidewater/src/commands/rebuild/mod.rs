@@ -1,124 +1,127 @@
-//! `tidewater rebuild`: new logs for a cluster whose logs have lost acknowledged updates.
+//! `tidewater rebuild`: new logs for a cluster whose seats cannot mend themselves.
 //!
-//! A checkpoint and the records after it are what a backup holds. So the command makes a backup from the store and the
-//! witnesses' disks, without the old logs, and restores that. It deletes and overwrites nothing of the old cluster's.
+//! A checkpoint and the records after it are what a backup holds. So the command makes a backup from the store and
+//! whichever seats are left, and restores that. It deletes and overwrites nothing of the old cluster's.
 
-pub mod disks;
 mod history;
-mod merge;
-mod seal;
+mod salvage;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
 use tidewater_backup::Plan;
-use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest};
+use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest, persist};
 use tidewater_backup::{self as backup, restore};
-use tidewater_host::Host;
+use tidewater_coordinator::REPLACEMENT_WAIT;
 use tidewater_model::Position;
 use tidewater_model::hash::Digest;
+use tidewater_protocol::anchor::replacement_key;
 use tidewater_protocol::control::Held;
-use tidewater_settings::{self as settings, Settings, Written, required};
-use tidewater_storage::{LogSpec, StoreSpec};
+use tidewater_settings::{self as settings, LogPlace, Settings, Written, required};
+use tidewater_storage::{LogLabel, LogSpec, StoreSpec};
 
-use self::disks::{Disk, DiskService};
 use self::history::History;
-use self::seal::{OldCluster, seal};
+use self::salvage::SeatFolder;
 use super::up;
 use crate::node;
+use crate::seat::folder::seat_dirs;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The folder of a `tidewater up` that has been stopped. It needs no other option
-    #[arg(long, conflicts_with_all = ["into", "witness"])]
+    #[arg(long, conflicts_with_all = ["into", "seat"])]
     dir: Option<PathBuf>,
-    /// The new logs, which must be unused: a folder, or replicated://LABEL, for which the
-    /// coordinators must run with that --log and --log-only
+    /// The new logs, which must be unused: a folder, or replicated://LABEL, for which the coordinators must run with that
+    /// --log and --log-only
     #[arg(long, value_name = "LOG", required_unless_present = "dir")]
     into: Option<Written<LogSpec>>,
-    /// Read a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each. A copy will do, if
-    /// its coordinator has been stopped since before it was made
-    #[arg(long, value_name = "DIR")]
-    witness: Vec<PathBuf>,
-    /// Make do with the witnesses that can be read, though acknowledged updates may then be missing
+    /// A coordinator's `dir`, or a copy that was made since it last ran on the old logs. Give it once for each, unless
+    /// `log` is a folder
+    #[arg(long, alias = "witness", value_name = "DIR")]
+    seat: Vec<PathBuf>,
+    /// Make do with the seats that can be read, though acknowledged updates may then be missing
     ///
-    /// It is also your word that every other coordinator is stopped. One that runs on out of reach could acknowledge writes.
+    /// It is also your word that every other coordinator is stopped. Any that run on out of reach could acknowledge writes.
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
     common: settings::CommonFlags,
 }
 
-pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Arguments) -> Result<()> {
+/// The seats that a rebuild reads.
+pub struct OldSeats {
+    pub folders: Vec<PathBuf>,
+    /// If so, their locks do not show that the old cluster has stopped.
+    pub may_be_copies: bool,
+}
+
+pub async fn run(Arguments { dir, into, seat, accept_loss, common }: Arguments) -> Result<()> {
     let Some(into) = into else { return up::rebuilt::prepare(&dir.unwrap_or_default(), accept_loss).await };
     let mut settings = common.resolve(Settings::default())?;
-    let old_log = settings.cluster.log.replace(into.clone());
-    let is_old = old_log.as_deref() == Some(&*into);
-    ensure!(!is_old, "--into must name other logs than `log` does: the old ones are left as they are");
+    let (label, dirs) = match settings.cluster.log_place()? {
+        LogPlace::Coordinators(label) => (label, seat),
+        LogPlace::Folder(folder) => (LogLabel::default(), seat.into_iter().chain(seat_dirs(&folder)).collect()),
+    };
+    let old = OldSeats { folders: dirs.iter().map(|dir| label.folder_in(dir)).collect(), may_be_copies: true };
+    let old_log = settings.cluster.log.replace(into.clone()).map_or_else(|| Written::of("replicated"), Ok)?;
+    ensure!(*old_log != *into, "--into must name other logs than `log` does: the old ones are left as they are");
     let logs = node::connect_to_new_logs(&settings).await?;
-    let control = logs.control.clone();
+    let control = &logs.control;
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 
-    let old = OldCluster { coordinators: coordinators_disks(&settings, control.host())?, log: old_log.as_deref() };
-    let may_restore = async |backup: &Backup| restore::ensure_unused(&control, backup).await;
-    let (place, backup, _) = back_up(&settings, &witness, accept_loss, Some(&old), may_restore).await?;
-    let cluster = restore::restore(&control, &backup, None).await?;
+    let may_restore = async |backup: &Backup| restore::ensure_unused(control, backup).await;
+    let (place, backup, _) = back_up(&settings, old, accept_loss, may_restore).await?;
+    let cluster = restore::restore(control, &backup, None).await?;
     println!("Rebuilt the logs to position {} in {into}, as cluster {cluster}.", backup.manifest.cutoff);
     println!("Stop every node, set `log` to {into}, and start them again. Then restart the clients.");
     println!("The old logs have lost nothing. Once the cluster runs, you may delete them and the backup in {place}.");
-    Ok(())
+    logs.leave().await.map(drop)
 }
 
-/// Backs the cluster up into its own store, from the witnesses in `folders`, or else from the coordinators. Once
-/// `approve` has passed the backup, the old logs acknowledge nothing.
+/// Backs the cluster up into its own store. Once `approve` has passed the backup, the old logs acknowledge nothing.
 pub async fn back_up(
     settings: &Settings,
-    folders: &[PathBuf],
+    old: OldSeats,
     accepts_loss: bool,
-    old: Option<&OldCluster<'_>>,
-    approve: impl AsyncFn(&Backup) -> Result<()>,
+    approve: impl AsyncFnOnce(&Backup) -> Result<()>,
 ) -> Result<(Written<StoreSpec>, Backup, Held)> {
-    let host = node::host(settings, None)?;
-    let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
+    let (host, folders) = (node::host(settings, None)?, SeatFolder::open_all(old.folders).await?);
     let store = required(&settings.cluster.store, "cluster", "store")?;
     let region = settings.gateway.region.as_ref().map(ToString::to_string);
-    loop {
-        let disks = match folders {
-            [] => coordinators_disks(settings, &host)?,
-            _ => try_join_all(folders.iter().map(|folder| open_folder(folder))).await?.into_iter().flatten().collect(),
-        };
-        let history = History::gather(&host, disks, coordinators.len(), region.clone(), accepts_loss).await?;
-        let plan @ Plan { held, .. } = history.plan()?;
-        let place = place_in(store, &format!("rebuilds/{}", held.cluster))?;
-        let archive = Archive::create(place.clone())?;
-        // A command that was interrupted has left this backup, and only the same one can finish its restore.
-        let earlier = Archive::open(place.clone())?.read().await.ok();
-        let is_current = |it: &Manifest| {
-            (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped)
-                && it.objects.get(INHERITANCE).copied() == plan.inheritance.map(|own| Digest::of(&own.encode()))
-        };
-        if !earlier.is_some_and(|it| is_current(&it.manifest)) {
-            write(&history, &archive, plan).await?;
-        }
-        let backup = archive.read().await?;
-        approve(&backup).await?;
-        for before in history.positions_before_leaps() {
-            keep_graph_before_leap(&history, store, before).await?;
-        }
-        if seal(&history, old).await? {
-            if history.has_operators_trial() {
-                println!("The shadow's trial ends with the old logs. Begin it again with `tidewater shadow start`.");
-            }
-            return Ok((place, backup, held.clone()));
-        }
+    let history = History::gather(&host, &folders, region, accepts_loss).await?;
+    let plan @ Plan { held, .. } = history.plan()?;
+    let place = place_in(store, &format!("rebuilds/{}", held.cluster))?;
+    let archive = Archive::create(place.clone())?;
+    // A command that was interrupted has left this backup, and only the same one can finish its restore.
+    let earlier = Archive::open(place.clone())?.read().await.ok();
+    let is_current = |it: &Manifest| {
+        (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped)
+            && it.objects.get(INHERITANCE).copied() == plan.inheritance.map(|own| Digest::of(&own.encode()))
+    };
+    if !earlier.is_some_and(|it| is_current(&it.manifest)) {
+        write(&history, &archive, plan).await?;
     }
-}
+    let backup = archive.read().await?;
+    approve(&backup).await?;
+    for before in history.positions_before_leaps() {
+        keep_graph_before_leap(&history, store, before).await?;
+    }
 
-fn coordinators_disks(settings: &Settings, host: &Host) -> Result<Vec<Disk>> {
-    let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?.iter();
-    Ok(coordinators.map(|it| Disk::Coordinator { address: it.0.clone(), network: host.network.clone() }).collect())
+    // Every coordinator looks for this at its start, and each second.
+    persist(async || host.store.put(&replacement_key(held.cluster), Bytes::new()).await).await?;
+    if old.may_be_copies {
+        tokio::time::sleep(REPLACEMENT_WAIT).await;
+        ensure!(
+            accepts_loss || history.lacking().await?.is_none(),
+            "the old cluster has gone on meanwhile. Stop its coordinators, and run this again with their newest disks"
+        );
+    }
+    if history.has_operators_trial() {
+        println!("The shadow's trial ends with the old logs. Begin it again with `tidewater shadow start`.");
+    }
+    Ok((place, backup, held.clone()))
 }
 
 /// Only a rebuild of this very cluster writes to the place, and it goes back with a cold copy's store. So whatever is
@@ -129,7 +132,7 @@ async fn write(history: &History, archive: &Archive, plan: Plan<'_>) -> Result<(
 
 /// The new logs begin after any leap of stream time that an earlier release made. So the way back from each is kept as a backup of its own.
 ///
-/// Witnesses on new disks may lack the last records before the leap. That must not keep the logs from being rebuilt.
+/// The last records before the leap may be damaged. That must not keep the logs from being rebuilt.
 async fn keep_graph_before_leap(history: &History, store: &StoreSpec, before: Position) -> Result<()> {
     let held = history.plan()?.held;
     let place = place_in(store, &format!("before-leaps/{}-{before}", held.cluster))?;
@@ -147,18 +150,6 @@ async fn keep_graph_before_leap(history: &History, store: &StoreSpec, before: Po
         break;
     }
     Ok(())
-}
-
-/// `None` if it is not there.
-async fn open_folder(folder: &Path) -> Result<Option<Disk>> {
-    let path = folder.display().to_string();
-    if !folder.is_dir() {
-        eprintln!("Going on without {path}, which is not a folder");
-        return Ok(None);
-    }
-    let disk = disks::open(folder).await?;
-    let disk = disk.with_context(|| format!("{path} is in use, or was given twice; stop its coordinator"))?;
-    Ok(Some(Disk::Folder { path, service: DiskService::new(disk)? }))
 }
 
 fn place_in(store: &StoreSpec, own: &str) -> Result<Written<StoreSpec>> {

@@ -22,6 +22,7 @@ use tidewater_backup::archive::{Archive, Backup};
 use tidewater_backup::restore::ensure_window;
 use tidewater_client::BUILT_IN_MODEL;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::await_refusal;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
 use tidewater_compute::cores::CoreKind;
@@ -228,7 +229,7 @@ async fn operate(
         let beginning = async {
             tokio::select! {
                 outcome = has_begun => Ok(outcome?),
-                reason = control.refusal_by_witnesses() => Err(anyhow::anyhow!(reason)),
+                reason = await_refusal(&control) => Err(anyhow::anyhow!(reason)),
             }
         };
         supervisor.await_start(beginning).await?;
@@ -243,7 +244,7 @@ async fn operate(
     let running_nodes = supervisor.running_nodes();
     tokio::select! {
         error = supervisor.run() => Err(error),
-        reason = control.refusal_by_witnesses() => Err(anyhow::anyhow!(reason)),
+        reason = await_refusal(&control) => Err(anyhow::anyhow!(reason)),
         outcome = report_halts(&control, old_epoch) => outcome,
         outcome = keep_reporting(folder, &gateways, running_nodes) => outcome,
     }

@@ -13,12 +13,12 @@ use tidewater_backup::restore::{ensure_unused, inherit, restore};
 use tidewater_cluster::control::Control;
 use tidewater_protocol::control::{Held, Inheritance};
 use tidewater_settings::{Security, Settings, Written};
-use tidewater_storage::{LogSpec, StoreSpec};
+use tidewater_storage::{LogLabel, LogSpec, StoreSpec};
 
 use super::folder::Folder;
 use super::nodes::{COORDINATORS, coordinator_dir};
 use super::{SETTINGS_FILE, STORE_FOLDER};
-use crate::commands::rebuild::back_up;
+use crate::commands::rebuild::{OldSeats, back_up};
 
 const NOTE_FILE: &str = "data/rebuilds.toml";
 /// What the old control log said, where an earlier release has prepared the rebuild.
@@ -30,6 +30,8 @@ pub struct Rebuilds {
     count: u32,
     /// The backup that the newest logs have yet to be given. A path is relative to the folder if it lies in it.
     pending: Option<Written<StoreSpec>>,
+    /// The logs that it was made from. A rebuild that is repeated meanwhile reads the same.
+    source: Option<Written<LogSpec>>,
     /// Whether no `up` has opened the newest logs, so that they are sure to be empty.
     #[serde(default)]
     is_untouched: bool,
@@ -44,13 +46,16 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
     let mut rebuilds = Rebuilds::read(&folder)?;
     let mut settings = Settings::default().over_file(Some(&folder.join(SETTINGS_FILE)))?;
     settings.cluster.store = moved_store(&settings, &folder)?.or(settings.cluster.store.take());
+    let source = rebuilds.source.take().filter(|_| rebuilds.is_pending()).or(settings.cluster.log.take());
+    let label =
+        if let Some(LogSpec::Replicated(label)) = source.as_deref() { label.clone() } else { LogLabel::default() };
     // The other paths may be out of date too, and neither the old logs nor the network is needed.
     (settings.cluster.log, settings.security) = (None, Security::default());
 
-    // The folder is locked, and has the witnesses' own disks.
     let count = settings.cluster.coordinators.as_ref().map_or(COORDINATORS, Vec::len);
-    let disks = Vec::from_iter((0..count).map(|number| coordinator_dir(&folder, number)));
-    let (place, backup, held) = back_up(&settings, &disks, accepts_loss, None, async |_| Ok(())).await?;
+    let folders = (0..count).map(|number| label.folder_in(&coordinator_dir(&folder, number))).collect();
+    let old = OldSeats { folders, may_be_copies: false };
+    let (place, backup, held) = back_up(&settings, old, accepts_loss, async |_| Ok(())).await?;
     if rebuilds.count == 0 {
         rebuilds.restored_from = held.restored_from.map(|digest| digest.to_string());
     }
@@ -59,7 +64,7 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
         StoreSpec::S3 { .. } => place.clone(),
     };
     let count = rebuilds.count + u32::from(!rebuilds.is_untouched);
-    Rebuilds { count, pending: Some(pending), is_untouched: true, ..rebuilds }.write(&folder)?;
+    Rebuilds { count, pending: Some(pending), source, is_untouched: true, ..rebuilds }.write(&folder)?;
     println!("The updates to position {} are in {place}.", backup.manifest.cutoff);
     println!("Run `tidewater up` as before, which goes on from there with new logs. Then restart the clients.");
     Ok(())

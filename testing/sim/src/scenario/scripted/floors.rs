@@ -73,7 +73,7 @@ async fn overtaken_search(load: &Load) -> Verdict {
     let workers = Parties::nodes(cluster.workers());
     Fault::between(behind, workers, Effect::Hold).during(cluster, join(read(), overtaking)).await.1?;
     recovery(load).await?;
-    super::hidden_floors::beside_witnesses_that_may_have_been_replaced(load).await
+    super::hidden_floors::beside_coordinators_that_may_have_been_replaced(load).await
 }
 
 /// Both replicas have the last cutoff, and the one that has shown it under the higher number is lost.

@@ -1,28 +1,27 @@
-//! Witnesses' disks that have a size, and what they and the store must keep so that the logs can always be rebuilt.
+//! Seats whose disks have a size, on the real log.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures::FutureExt;
-use tidewater_host::{LogName, Room, WitnessDisk, race};
+use tidewater_host::{LogName, race};
 use tidewater_model::{Batch, Change, Record, Source};
 use tidewater_protocol::control::{ControlRecord, ReplicaState};
 use tidewater_protocol::settings::Limits;
 
-use super::witnesses::all_workers;
+use super::anchors::all_workers;
 use super::{A_WHILE, warm_up};
-use crate::checks::{PATIENCE, Verdict, recovery, require};
+use crate::checks::{PATIENCE, Verdict, recoverable, recovery, require};
 use crate::client;
 use crate::cluster::{Cluster, GATEWAYS};
-use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault, damage_witness};
+use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault};
 use crate::load::Load;
+use crate::seat_faults::{FULL_SEATS, HARMED_SEATS};
 use crate::setup::{Setup, pick};
 use crate::stream::{Shape, Write};
-use crate::world::{CHECKPOINTS, Effect, Parties};
+use crate::world::{CHECKPOINTS, Effect, Parties, SEATS};
 
-const DISK_BYTES: u64 = 500_000;
-const SAVED: &str = "records in whole checkpoints";
+const DISK_BYTES: u64 = 600_000;
 const WRITE_PAUSE: Duration = Duration::from_millis(300);
 
 pub(crate) fn setup(rng: &mut Rng) -> Setup {
@@ -30,24 +29,27 @@ pub(crate) fn setup(rng: &mut Rng) -> Setup {
     let mut setup = Setup { replicas, coordinators, spares: 0, ..Setup::draw(rng, 2, Shape::Circles(100)) };
     (setup.is_shuffled, setup.settings.window) = (false, None);
     setup.settings.checkpoint_interval = Duration::from_secs(1);
-    setup.settings.limits = Limits { snapshot_records: 100, base_part_bytes: 100, ..Limits::default() };
+    // Only a disk that is filling has anything trimmed.
+    setup.settings.trim_after = Some(Duration::from_secs(3600));
+    setup.settings.limits =
+        Limits { snapshot_records: 100, control_records_kept: 100, base_part_bytes: 100, ..Limits::default() };
     setup
 }
 
 /// Writes stop short of a full disk, and stay so for longer than the margin could take the control log's records.
-pub(crate) async fn full_witnesses(load: &Load) -> Verdict {
+pub(crate) async fn full_seats(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     begin(load).await?;
     let filling = async {
         require!("refuses", !write_bytes(cluster, DISK_BYTES).await?, "more was acknowledged than a disk holds");
-        let end = world.control.end();
+        let (end, host) = (world.control.end(), client::operator_host(cluster));
         while control_bytes_after(cluster, end) < DISK_BYTES / 4 {
-            for _ in 0..50 {
-                world.control.push(world, &ControlRecord::Marker.encode());
-            }
+            let appends = (0..50).map(|_| host.control.append(ControlRecord::Greeting(u64::MAX).encode()));
+            let outcomes = futures::future::join_all(appends).await;
+            require!("progress", outcomes.iter().any(Result::is_ok), "control records get {:?}", outcomes[0]);
             world.sleep(Duration::from_secs(1)).await;
         }
-        rebuildable(cluster)
+        recoverable(cluster)
     };
     match world.rng().u8(..3) {
         0 => Fault::DeadStore.during(cluster, filling).await?,
@@ -70,7 +72,7 @@ pub(crate) async fn full_witnesses(load: &Load) -> Verdict {
 }
 
 /// One ordinary fault lasts while several disks' worth is written.
-pub(crate) async fn spared_witnesses(load: &Load) -> Verdict {
+pub(crate) async fn spared_seats(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     begin(load).await?;
     let active = cluster.active_coordinator();
@@ -89,24 +91,17 @@ pub(crate) async fn spared_witnesses(load: &Load) -> Verdict {
             Fault::between(Parties::node(active), Parties::STORE, Effect::Lose(100))
                 .during(cluster, collecting)
                 .await?;
-            // It could not see that any checkpoint is whole, and so has kept everything.
-            cluster.node(active).witness_disk.size.lock().take();
-            world.sleep(A_WHILE).await;
-            world.observer.take_warnings("no space is left");
         }
         1 => {
-            let disk = cluster.node(active).witness_disk;
-            *disk.size.lock() = Some(5);
+            world.observer.count(FULL_SEATS, 1_u64);
+            let seat = world.seats.get(world.rng().usize(..SEATS));
+            seat.disk.lock().size = Some(5);
             collecting.await?;
-            require!("takes over", cluster.active_coordinator() != active, "a full coordinator stays active");
-            // Its backlog goes into one sync, which may have 64 MiB, and so is larger than these disks.
-            *disk.size.lock() = Some(4 * DISK_BYTES);
+            seat.disk.lock().size = Some(DISK_BYTES);
             takes_writes(cluster).await?;
-            let room = Room::of_disk(4 * DISK_BYTES, 4 * DISK_BYTES - disk.contents.bytes());
-            let end = disk.contents.summary().await.unwrap_or_default().anchors.updates.position;
-            let has_caught_up = room < Room::Margin && end + 10 > world.updates.end();
-            require!("progress", has_caught_up, "a disk that has room again is at {end}, with {room:?}");
-            world.observer.count("full coordinators", world.observer.take_warnings("no space is left") as u64);
+            let status = seat.running.expect("it has not been stopped").1.status(LogName::Updates);
+            let has_caught_up = status.problem.is_none() && status.last + 10 > world.updates.end();
+            require!("progress", has_caught_up, "a disk that has room again has {status:?}");
         }
         _ => {
             world.observer.count("replicas that stayed down", 1_u64);
@@ -116,25 +111,9 @@ pub(crate) async fn spared_witnesses(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-pub(crate) async fn damaged_witnesses(load: &Load) -> Verdict {
-    let (cluster, world) = (&load.cluster, &load.cluster.world);
-    begin(load).await?;
-    *world.read_only.lock() = Some(Parties::nodes(all_workers(cluster)));
-    write_bytes(cluster, DISK_BYTES / 20).await?;
-    for node in cluster.coordinators() {
-        damage_witness(cluster, node);
-        client::write(cluster, &GATEWAYS, &large_write()).await;
-        world.sleep(A_WHILE).await;
-        rebuildable(cluster)?;
-    }
-    *world.read_only.lock() = None;
-    world.observer.take_warnings("a bad sector");
-    recovery(load).await
-}
-
 pub(crate) async fn lost_bases(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
-    begin(load).await?;
+    settle(load).await?;
     world.observer.count(DAMAGED_CHECKPOINTS, 1_u64);
     world.store.objects.lock().retain(|key, _| !key.contains(".base-"));
     client::write(cluster, &GATEWAYS, &Write::flag("analyst", 1)).await;
@@ -145,14 +124,17 @@ pub(crate) async fn lost_bases(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-async fn begin(load: &Load) -> Verdict {
+async fn settle(load: &Load) -> Verdict {
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
-    for node in load.cluster.coordinators() {
-        *load.cluster.node(node).witness_disk.size.lock() = Some(DISK_BYTES);
-    }
-    recovery(load).await?;
-    rebuildable(&load.cluster)
+    recovery(load).await
+}
+
+async fn begin(load: &Load) -> Verdict {
+    let world = &load.cluster.world;
+    (0..SEATS).for_each(|seat| world.seats.get(seat).disk.lock().size = Some(DISK_BYTES));
+    world.observer.count(HARMED_SEATS, 1_u64);
+    settle(load).await
 }
 
 /// It has the same ids each time, so the log grows and the graph's deltas do not.
@@ -169,14 +151,17 @@ async fn write_bytes(cluster: &Cluster, bytes: u64) -> Result<bool, crate::Viola
         if cluster.world.within(PATIENCE, client::write(cluster, &GATEWAYS, &write)).await.is_none() {
             return Ok(false);
         }
-        rebuildable(cluster)?;
         cluster.world.sleep(WRITE_PAUSE).await;
     }
     Ok(true)
 }
 
 async fn takes_writes(cluster: &Cluster) -> Verdict {
-    require!("progress", write_bytes(cluster, 3 * DISK_BYTES).await?, "writes are refused for good");
+    let (is_taken, world, control) = (write_bytes(cluster, 3 * DISK_BYTES).await?, &cluster.world, cluster.control());
+    let points = Vec::from_iter(control.replicas().iter().map(ReplicaState::trim_point));
+    let used = Vec::from_iter((0..SEATS).map(|seat| world.seats.get(seat).disk.lock().bytes()));
+    let (trim, end) = (world.updates.last_trim(), world.updates.end());
+    require!("progress", is_taken, "writes are refused for good: {used:?} bytes, {trim:?} of {end}, and {points:?}");
     Ok(())
 }
 
@@ -200,25 +185,4 @@ fn control_bytes_after(cluster: &Cluster, position: u64) -> u64 {
 
 fn stored_keys(cluster: &Cluster) -> BTreeSet<String> {
     cluster.world.store.objects.lock().keys().filter(|key| key.starts_with(CHECKPOINTS)).cloned().collect()
-}
-
-/// Each acknowledged write is in a checkpoint of which the store has had every object, or on half of the disks at least.
-fn rebuildable(cluster: &Cluster) -> Verdict {
-    let (control, listed) = (cluster.control(), stored_keys(cluster));
-    let whole = control.checkpoints().filter(|kept| control.may_be_whole_in(kept, &listed));
-    let (observer, saved) = (&cluster.world.observer, whole.map(|kept| kept.cutoff).max().unwrap_or(0));
-    observer.count(SAVED, saved.saturating_sub(observer.times(SAVED)));
-    let disks = Vec::from_iter(cluster.coordinators().into_iter().map(|node| cluster.node(node).witness_disk));
-    let acknowledged = Vec::from_iter(cluster.history.acknowledgements.lock().iter().map(|it| it.position));
-    for position in acknowledged.into_iter().filter(|&position| position > observer.times(SAVED)) {
-        let next =
-            disks.iter().filter_map(|it| it.contents.read_after(LogName::Updates, position - 1).now_or_never()?.ok());
-        let copies = next.filter(|records| records.first().is_some_and(|it| it.anchor.position == position)).count();
-        require!(
-            "kept",
-            2 * copies >= disks.len(),
-            "position {position} is in no whole checkpoint, and on {copies} disks"
-        );
-    }
-    Ok(())
 }

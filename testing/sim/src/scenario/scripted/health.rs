@@ -73,7 +73,7 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
                 client::write(cluster, &[GATEWAYS[1]], &write).await;
                 expect([&is_stale, &is_stale]).await
             };
-            // The coordinators are witnesses still, but can replace nobody.
+            // The coordinators still confirm the logs, but can replace nobody.
             let powerless = Fault::Mute(Parties::nodes(COORDINATORS), Parties::CONTROL);
             powerless.during(cluster, Fault::Stall(victim).during(cluster, writing)).await?;
         }
@@ -98,5 +98,5 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
 
 pub(super) async fn monitor(cluster: &Cluster, gateway: usize) -> Monitor {
     let (reader, node) = (cluster.reader(gateway).await, cluster.node(gateway));
-    Monitor::start(&node.process.expect("it has connected").host(&node.disk, &node.witness_disk), &reader)
+    Monitor::start(&node.process.expect("it has connected").host(&node.disk), &reader)
 }

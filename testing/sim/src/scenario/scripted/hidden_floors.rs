@@ -21,13 +21,13 @@ const BEHIND: usize = GATEWAYS[1];
 pub(crate) async fn hidden_floor(load: &Load) -> Verdict {
     warm_up(load).await?;
     shown_without_the_leader(load).await?;
-    beside_one_witness(load).await?;
-    beside_witnesses_that_may_have_been_replaced(load).await?;
-    on_a_broker_that_takes_no_appends(load).await
+    beside_one_coordinator(load).await?;
+    beside_coordinators_that_may_have_been_replaced(load).await?;
+    on_a_log_that_takes_no_appends(load).await
 }
 
 /// It still tells where its log ends, as one that has been deposed does.
-async fn on_a_broker_that_takes_no_appends(load: &Load) -> Verdict {
+async fn on_a_log_that_takes_no_appends(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     Fault::Mute(Parties::node(BEHIND), Parties::CONTROL).during(cluster, ensure_unconfirmed(cluster)).await?;
     recovery(load).await
@@ -55,8 +55,8 @@ async fn shown_without_the_leader(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// The gateway and one of two coordinators hear nothing of what the others do with the store as their second witness.
-async fn beside_one_witness(load: &Load) -> Verdict {
+/// The gateway and one of two coordinators hear nothing of what the others do.
+async fn beside_one_coordinator(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     drop(read_behind(cluster).await);
     let apart = Parties::nodes([BEHIND, any(&COORDINATORS, &mut cluster.world.rng())]);
@@ -69,7 +69,7 @@ async fn beside_one_witness(load: &Load) -> Verdict {
 }
 
 /// The gateway and every coordinator lose the control log. It must refuse reads without a floor at once.
-pub(super) async fn beside_witnesses_that_may_have_been_replaced(load: &Load) -> Verdict {
+pub(super) async fn beside_coordinators_that_may_have_been_replaced(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     drop(read_behind(cluster).await);
     let apart = Parties::nodes([BEHIND].into_iter().chain(cluster.coordinators()));

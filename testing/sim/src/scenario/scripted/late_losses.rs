@@ -7,8 +7,8 @@ use tidewater_cluster::control::Control;
 use tidewater_model::{Position, Record};
 use tidewater_protocol::control::SkipError;
 
-use super::logs::{restart_all, roll_back, take_complaints};
-use super::witnesses::{all_workers, crash_all};
+use super::anchors::{all_workers, boot_all, crash_all};
+use super::logs::{go_back, restart_all, take_complaints};
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client;
@@ -36,10 +36,6 @@ pub(super) async fn unread_write(load: &Load) -> Result<Position, Violation> {
     all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
     cluster.world.sleep(A_WHILE).await;
     Ok(write_to_lose(cluster).await)
-}
-
-fn boot_all(load: &Load) {
-    load.cluster.nodes_where(|_| true).into_iter().for_each(|node| load.cluster.boot(node));
 }
 
 pub(super) async fn halts_with_advice(cluster: &Cluster, position: Position) -> Verdict {
@@ -72,13 +68,14 @@ async fn goes_on_only_when_accepted(load: &Load, position: Position) -> Verdict 
     recovery(load).await
 }
 
-/// A write's gateway stops at once, and the update log loses it under running coordinators. The other gateway fills its
+/// A write's gateway stops at once, and the update log loses it once the store has heard of it. The other gateway fills its
 /// place. Nothing is served from there on.
 pub(crate) async fn stopped_gateway(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let position = unread_write(load).await?;
     cluster.crash(GATEWAYS[0]);
-    world.updates.tamper(|log| log.truncate(position as usize - 1));
+    world.sleep(A_WHILE).await;
+    go_back(cluster, || world.updates.tamper(|log| log.truncate(position as usize - 1))).await;
     world.within(A_WHILE, client::write(cluster, &GATEWAYS[1..], &Write::flag("later", 2))).await;
     boot_all(load);
     halts_with_advice(cluster, position).await?;
@@ -91,51 +88,16 @@ pub(crate) async fn later_write(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let earlier = unread_write(load).await?;
     let position = write_to_lose(cluster).await;
-    world.updates.tamper(|log| log.truncate(earlier as usize));
-    (earlier..position).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
+    let losing = || {
+        world.updates.tamper(|log| log.truncate(earlier as usize));
+        (earlier..position).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
+    };
+    go_back(cluster, losing).await;
     world.within(A_WHILE, client::write(cluster, &GATEWAYS[..1], &Write::flag("later", 2))).await;
     world.sleep(A_WHILE).await;
     boot_all(load);
     halts_with_advice(cluster, position).await?;
     require!("refuses", cluster.control().declared().cutoff < position, "another record was served at {position}");
-    goes_on_only_when_accepted(load, position).await
-}
-
-/// A write is lost, from the update log or from both, and every witness but one goes back with it. That one is away, so
-/// the cluster goes on: by nothing, by many records, or past a checkpoint. It halts when that witness returns.
-pub(crate) async fn late_witness(load: &Load, loses_control_log: bool) -> Verdict {
-    let (cluster, world) = (&load.cluster, &load.cluster.world);
-    let mut forgetful = cluster.coordinators();
-    let witness = forgetful.swap_remove(world.rng().usize(..forgetful.len()));
-    unread_write(load).await?;
-    world.sleep(A_WHILE).await;
-    let writing = async {
-        let disks = Vec::from_iter(forgetful.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
-        let control_end = world.control.end();
-        Fault::Crash(GATEWAYS.into(), Disk::Intact).during(cluster, async {}).await;
-        let position = write_to_lose(cluster).await;
-        world.sleep(A_WHILE).await;
-        crash_all(cluster);
-        world.sleep(A_WHILE * 2).await;
-        forgetful
-            .iter()
-            .zip(disks)
-            .for_each(|(&node, disk)| cluster.node(node).witness_disk.contents.replace_with(disk));
-        (control_end, position)
-    };
-    let (control_end, position) = Fault::DeadStore.during(cluster, writing).await;
-    roll_back([&world.updates, &world.control], [position - 1, if loses_control_log { control_end } else { u64::MAX }]);
-    cluster.nodes_where(|_| true).into_iter().filter(|&node| node != witness).for_each(|node| cluster.boot(node));
-    match world.rng().u8(..3) {
-        0 => world.sleep(A_WHILE * 4).await,
-        1 => {
-            (0..MANY_RECORDS).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
-            progress(load, GATEWAYS[0]).await?;
-        }
-        _ => pass_a_checkpoint(load, position).await,
-    }
-    cluster.boot(witness);
-    halts_with_advice(cluster, position).await?;
     goes_on_only_when_accepted(load, position).await
 }
 
@@ -146,17 +108,11 @@ pub(crate) async fn late_store(load: &Load) -> Verdict {
     let coordinators = cluster.coordinators();
     unread_write(load).await?;
     world.sleep(A_WHILE).await;
-    let disks = Vec::from_iter(coordinators.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
     let old_store = Arc::new(world.store.copy());
     let position = write_to_lose(cluster).await;
     // The store is a second behind.
     world.sleep(A_WHILE).await;
-    let going_back = || {
-        for (&node, disk) in coordinators.iter().zip(disks) {
-            cluster.node(node).witness_disk.contents.replace_with(disk);
-        }
-        world.updates.tamper(|log| log.truncate(position as usize - 1));
-    };
+    let going_back = || world.updates.tamper(|log| log.truncate(position as usize - 1));
     // They start only beside some store of the cluster's.
     crash_all(cluster);
     world.set_private_store(Some((Parties::nodes(coordinators.clone()), old_store)));
@@ -185,7 +141,7 @@ pub(crate) async fn late_store(load: &Load) -> Verdict {
     goes_on_only_when_accepted(load, position).await
 }
 
-/// A write is lost, and every witness goes back with it. Only its gateway, which runs on, knows better. The cluster halts
+/// A write is lost, before the store has heard of it. Only its gateway, which runs on, knows better. The cluster halts
 /// whether nothing follows, that gateway writes again, or it is frozen while the cluster goes far beyond the loss.
 pub(crate) async fn remembering_gateway(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
@@ -193,13 +149,9 @@ pub(crate) async fn remembering_gateway(load: &Load) -> Verdict {
     unread_write(load).await?;
     world.sleep(A_WHILE).await;
     let losing = async {
-        let disks = Vec::from_iter(coordinators.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
         let position = write_to_lose(cluster).await;
         coordinators.iter().for_each(|&node| cluster.crash(node));
         world.sleep(A_WHILE * 2).await;
-        for (&node, disk) in coordinators.iter().zip(disks) {
-            cluster.node(node).witness_disk.contents.replace_with(disk);
-        }
         world.updates.tamper(|log| log.truncate(position as usize - 1));
         position
     };
@@ -216,7 +168,7 @@ pub(crate) async fn remembering_gateway(load: &Load) -> Verdict {
             require!("refuses", later.is_none(), "a write was acknowledged at {later:?}");
         }
         _ => {
-            world.observer.count("losses from before all that the witnesses remember", 1_u64);
+            world.observer.count("losses that a frozen gateway found late", 1_u64);
             let going_on = async {
                 boot_all(load);
                 (0..MANY_RECORDS).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));

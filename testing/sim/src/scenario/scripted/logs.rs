@@ -1,7 +1,6 @@
 //! Scenarios in which the logs go back, or a node has others than the cluster's.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use tidewater_frontend::Wanted;
@@ -9,12 +8,11 @@ use tidewater_model::{BulkChunk, ChunkPiece, Edge, Record, Source};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::epoch::Epoch;
 
-use super::witnesses::crash_all;
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
-use crate::faults::{Disk, Fault, any};
+use crate::faults::{Disk, Fault};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
@@ -27,6 +25,15 @@ pub(super) async fn restart_all<T>(cluster: &Arc<Cluster>, disks: Disk, change: 
         change()
     };
     Fault::Crash(cluster.nodes_where(|_| true), disks).during(cluster, changing).await
+}
+
+/// The same for the coordinators alone, whose disks the logs are on.
+pub(super) async fn go_back<T>(cluster: &Arc<Cluster>, change: impl FnOnce() -> T) -> T {
+    let changing = async {
+        cluster.world.sleep(A_WHILE * 2).await;
+        change()
+    };
+    Fault::Crash(cluster.coordinators(), Disk::Intact).during(cluster, changing).await
 }
 
 /// Returns what the logs held.
@@ -43,7 +50,7 @@ pub(super) fn put_back(logs: [&Arc<SimLog>; 2], originals: [Vec<Logged>; 2]) {
 /// Forgets what nodes have said of logs that went back. Returns how often they said so.
 pub(super) fn take_complaints(cluster: &Cluster) -> usize {
     let observer = &cluster.world.observer;
-    observer.take_warnings("the witnesses have read other records");
+    observer.take_warnings("logs are not the cluster's");
     observer.take_warnings("it was wiped or rolled back") + observer.take_warnings("the update log is not what it was")
 }
 
@@ -70,13 +77,16 @@ pub(super) async fn refuses_writes(load: &Load, gateways: &[usize]) -> Verdict {
 pub(super) async fn refuses_everything(load: &Load) -> Verdict {
     let wanted = Wanted { wait: A_WHILE * 3, ..Wanted::default() };
     let reading = client::read(&load.cluster, GATEWAYS[0], Question::Summary, wanted);
-    let (verdict, answer) = join(refuses_writes(load, &GATEWAYS), reading).await;
-    require!("refuses", answer.is_err(), "it answered from {:?}", answer.map(|answer| answer.stamp));
+    // A gateway does not start while the control log has no leader.
+    let (verdict, answer) =
+        join(refuses_writes(load, &GATEWAYS), load.cluster.world.within(A_WHILE * 4, reading)).await;
+    let shown = answer.and_then(Result::ok).map(|answer| answer.stamp);
+    require!("refuses", shown.is_none(), "it answered from {shown:?}");
     verdict
 }
 
-/// The control log goes back while all is down, with the update log or alone, by one superstep or by an epoch. Either the
-/// store or the coordinators' disks can tell, and a store that comes late is waited for. Nothing is served, taken or deleted.
+/// The control log goes back while all is down, with the update log or alone, by one superstep or by an epoch. The store
+/// can tell, and one that comes late is waited for. Nothing is served, taken or deleted.
 pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
@@ -88,10 +98,8 @@ pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
     }
     progress(load, GATEWAYS[0]).await?;
     let (disks, is_store_out) = pick(&mut rng, [(Disk::Intact, true), (Disk::Lost, false), (Disk::Lost, true)]);
-    if matches!(disks, Disk::Lost) {
-        // The store is a second behind.
-        world.sleep(A_WHILE).await;
-    }
+    // The store is a second behind.
+    world.sleep(A_WHILE).await;
     if rng.bool() {
         ends[0] = u64::MAX;
     }
@@ -108,28 +116,6 @@ pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
 
     restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
     take_complaints(cluster);
-    recovery(load).await
-}
-
-/// Every node stops as soon as a superstep has been shown. The control log loses it, and every node but one
-/// coordinator its disk.
-pub(crate) async fn short_rollback(load: &Load) -> Verdict {
-    let (cluster, world) = (&load.cluster, &load.cluster.world);
-    load.stream.lock().has_imports = false;
-    warm_up(load).await?;
-    let (logs, ends) = ([&world.updates, &world.control], [u64::MAX, world.control.end()]);
-    progress(load, GATEWAYS[0]).await?;
-    crash_all(cluster);
-    let keeper = cluster.node(any(&cluster.coordinators(), &mut world.rng())).witness_disk;
-    let kept = keeper.contents.clone();
-    let going_back = || {
-        keeper.contents.replace_with(kept);
-        roll_back(logs, ends)
-    };
-    let originals = restart_all(cluster, Disk::Lost, going_back).await;
-    refuses_everything(load).await?;
-    require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
-    restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
     recovery(load).await
 }
 
@@ -174,15 +160,6 @@ pub(crate) async fn short_update_log(load: &Load) -> Verdict {
 
 /// A write is taken while the workers are away, and is lost while all is down, from the update log or from both.
 pub(crate) async fn lost_waiting_write(load: &Load) -> Verdict {
-    lost_write(load, A_WHILE / 2).await
-}
-
-/// The same, and every node stops as soon as the write has been acknowledged.
-pub(crate) async fn lost_young_write(load: &Load) -> Verdict {
-    lost_write(load, Duration::ZERO).await
-}
-
-async fn lost_write(load: &Load, age: Duration) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
@@ -194,7 +171,7 @@ async fn lost_write(load: &Load, age: Duration) -> Verdict {
     world.sleep(A_WHILE).await;
     let (control_end, write) = (world.control.end(), load.stream.lock().next());
     let position = client::write(cluster, &GATEWAYS, &write).await;
-    world.sleep(age).await;
+    world.sleep(A_WHILE / 2).await;
     let (logs, ends) = ([&world.updates, &world.control], [position - 1, pick(&mut rng, [control_end, u64::MAX])]);
     let originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
     refuses_writes(load, &GATEWAYS).await?;
@@ -212,11 +189,13 @@ pub(crate) async fn filled_place(load: &Load) -> Verdict {
         world.sleep(A_WHILE).await;
         // Two of the stream's writes may be alike, and then the second would rightly take the place of the first.
         let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 1)).await;
-        world.sleep(pick(&mut rng, [Duration::ZERO, A_WHILE / 2])).await;
-        let original = world.updates.records();
-        world.updates.tamper(|records| records.truncate(position as usize - 1));
-        if rng.bool() {
-            world.updates.push(world, &Record::Meeting.encode());
+        world.sleep(A_WHILE / 2).await;
+        let (original, is_filled) = (world.updates.records(), rng.bool());
+        let losing = || {
+            world.updates.tamper(|records| records.truncate(position as usize - 1));
+            is_filled.then(|| world.updates.push(world, &Record::Meeting.encode()))
+        };
+        if go_back(cluster, losing).await.is_some() {
             world.sleep(A_WHILE / 2).await;
             Fault::Crash(GATEWAYS.into(), Disk::Intact).during(cluster, async {}).await;
         }
@@ -342,35 +321,4 @@ pub(crate) async fn copy_out_of_reach(load: &Load) -> Verdict {
     world.observer.take_warnings("the log's copy stands in");
     world.observer.take_warnings("logs are not the cluster's");
     verdict
-}
-
-/// A coordinator returns to a running cluster with a disk from a copy of it, whose control log went another way. It
-/// says what to do, and stops nobody.
-pub(crate) async fn foreign_disk(load: &Load) -> Verdict {
-    let (cluster, world) = (&load.cluster, &load.cluster.world);
-    warm_up(load).await?;
-    let disks = Vec::from_iter(cluster.coordinators().into_iter().map(|node| cluster.node(node).witness_disk));
-    let node = any(&cluster.coordinators(), &mut world.rng());
-    crash_all(cluster);
-    world.sleep(A_WHILE * 2).await;
-    let (control, store) = (world.control.records(), world.store.objects.lock().clone());
-    let contents = Vec::from_iter(disks.iter().map(|disk| disk.contents.clone()));
-    cluster.coordinators().into_iter().chain(GATEWAYS).for_each(|node| cluster.boot(node));
-    world.sleep(A_WHILE).await;
-    let going_back = || {
-        let foreign = cluster.node(node).witness_disk.contents.clone();
-        world.control.tamper(|records| *records = control);
-        *world.store.objects.lock() = store;
-        disks.iter().zip(contents).for_each(|(disk, contents)| disk.contents.replace_with(contents));
-        foreign
-    };
-    let foreign = restart_all(cluster, Disk::Intact, going_back).await;
-    progress(load, GATEWAYS[0]).await?;
-    let planting = async { cluster.node(node).witness_disk.contents.replace_with(foreign) };
-    Fault::Crash(vec![node], Disk::Intact).during(cluster, planting).await;
-    load.during(world.sleep(A_WHILE * 4)).await;
-    progress(load, GATEWAYS[0]).await?;
-    Fault::Crash(vec![node], Disk::Lost).during(cluster, async {}).await;
-    require!("left out", world.observer.take_warnings("empty every coordinator's `dir`") > 0, "nobody said what to do");
-    recovery(load).await
 }

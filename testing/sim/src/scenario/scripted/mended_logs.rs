@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_model::Record;
 
-use super::logs::take_complaints;
+use super::logs::{go_back, take_complaints};
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client;
@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, GATEWAYS, Role};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
 use crate::stream::Write;
-use crate::world::{Effect, Parties};
+use crate::world::{Effect, Logged, Parties};
 
 const COMPLAINT: &str = "giving up the epoch: the update log is not what it was";
 
@@ -97,8 +97,11 @@ pub(crate) async fn beyond_cutoff(load: &Load) -> Verdict {
         // The leader's reader may already be fetching the next record.
         world.updates.push(world, &Record::Advance(0).encode());
         let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 1)).await;
+        // The store is a second behind.
+        world.sleep(A_WHILE / 2).await;
         let original = world.updates.records();
-        world.updates.tamper(|records| records[position as usize - 1].payload = Record::Advance(0).encode());
+        let replace = |records: &mut Vec<Logged>| records[position as usize - 1].payload = Record::Advance(0).encode();
+        go_back(cluster, || world.updates.tamper(replace)).await;
         Ok::<_, Violation>(original)
     };
     let original = out_of_reach(cluster).during(cluster, changing).await?;

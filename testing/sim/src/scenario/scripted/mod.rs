@@ -1,7 +1,8 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
+pub(super) mod anchors;
 pub(super) mod authority;
-pub(super) mod deposed_broker;
+pub(super) mod deposed_leader;
 pub(super) mod feeds;
 pub(super) mod floors;
 pub(super) mod full_disks;
@@ -21,6 +22,7 @@ pub(super) mod refills;
 pub(super) mod reloads;
 pub(super) mod repairs;
 pub(super) mod replicas;
+pub(super) mod seats;
 pub(super) mod sickness;
 pub(super) mod small_disks;
 pub(super) mod stops;
@@ -29,7 +31,6 @@ pub(super) mod terms;
 pub(super) mod time;
 pub(super) mod turns;
 pub(super) mod window_end;
-pub(super) mod witnesses;
 
 use std::time::Duration;
 

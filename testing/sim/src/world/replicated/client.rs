@@ -79,6 +79,10 @@ impl Log for RecordedClient {
         self.either(self.real.check_appends(), self.model.check_appends()).await
     }
 
+    async fn is_filling(&self) -> bool {
+        self.model.world.seats.are_in_use() && self.real.is_filling().await
+    }
+
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let real = Some(self.real.read_after(position));
         Box::new(RecordedReader { model: self.model.clone(), position, real, fetched: None, after_real: None })

@@ -28,9 +28,19 @@ pub(crate) struct SeatDisk {
     unsynced: BTreeMap<String, Option<Vec<u8>>>,
     notes: BTreeMap<String, Bytes>,
     pub is_full: bool,
+    /// `None` is without end.
+    pub size: Option<u64>,
 }
 
 impl SeatDisk {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.is_full { 0 } else { self.size.map_or(u64::MAX, |size| size.saturating_sub(self.bytes())) }
+    }
+
     /// Returns how many files have lost something.
     pub(crate) fn cut_power(&mut self, rng: &mut Rng) -> u64 {
         self.notes.clear();
@@ -73,10 +83,13 @@ pub(super) struct DiskClient {
 impl DiskClient {
     async fn change(&self, name: &str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) -> Result<(), DiskError> {
         {
-            let SeatDisk { files, unsynced, is_full, .. } = &mut *self.disk.lock();
+            let mut disk = self.disk.lock();
+            let free = disk.free_bytes();
+            let SeatDisk { files, unsynced, .. } = &mut *disk;
             let old = files.get(name).cloned();
             let new = change(old.clone().unwrap_or_default());
-            if *is_full && new.as_ref().map(Vec::len) > old.as_ref().map(Vec::len) {
+            let [before, after] = [&old, &new].map(|file| file.as_ref().map(|bytes| bytes.len() as u64));
+            if after > before && after.unwrap_or(0) - before.unwrap_or(0) >= free {
                 return Err(DiskError(crate::world::NO_SPACE.into()));
             }
             unsynced.entry(name.into()).or_insert(old);
@@ -124,7 +137,7 @@ impl Disk for DiskClient {
     }
 
     async fn free_bytes(&self) -> Result<u64, DiskError> {
-        Ok(if self.disk.lock().is_full { 0 } else { u64::MAX })
+        Ok(self.disk.lock().free_bytes())
     }
 
     fn note(&self, name: &str) -> Option<Bytes> {

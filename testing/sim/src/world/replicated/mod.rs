@@ -26,6 +26,7 @@ pub(crate) const SEATS: usize = 5;
 const FIRST_NODE: usize = Parties::NODES_MAX - SEATS;
 /// Slower than a real one's, since most of a run is idle.
 const TICK: Duration = Duration::from_millis(25);
+const MARGIN_BYTES: u64 = 150_000;
 
 /// The voters of one world.
 #[derive(Default)]
@@ -87,7 +88,8 @@ impl Seats {
         let (process, mut rng) = (Process::new(world, FIRST_NODE + seat), world.rng());
         // Small enough that a short run fills segments, trims them, and reads old records back from the disk.
         let (segment_bytes, cache_bytes) = (1 << rng.u32(9..15), 1 << rng.u32(8..20));
-        let config = Config { tick: TICK, segment_bytes, cache_bytes, ..Config::new("", addresses(), seat) };
+        let config = Config::new("", addresses(), seat);
+        let config = Config { tick: TICK, segment_bytes, cache_bytes, margin_bytes: MARGIN_BYTES, ..config };
         let (address, network) = (config.seats[seat].clone(), SimNetwork::of_log(world, Self::party(seat), None));
         let disk = Arc::new(DiskClient { world: Arc::clone(world), disk });
         let voter = Arc::new(Voter::start(config, process.clone(), network, disk, rng.u64(..)));

@@ -1,4 +1,4 @@
-//! Nodes that are started by hand on a local log, with a small disk for each of three coordinators.
+//! Nodes that are started by hand, with a small disk for each of three coordinators.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -23,23 +23,18 @@ pub struct Nodes {
     running: BTreeMap<String, Process>,
     folder: TempDir,
     ports: Ports,
-    interval: &'static str,
     /// How many single calls have been acknowledged. Each adds one edge.
     calls: Cell<u64>,
 }
 
 impl Nodes {
     pub fn start() -> Self {
-        Self::checkpointing("200ms")
-    }
-
-    pub fn checkpointing(interval: &'static str) -> Self {
         let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
-        let mut nodes = Self { running: BTreeMap::new(), folder, ports, interval, calls: Cell::new(0) };
+        let mut nodes = Self { running: BTreeMap::new(), folder, ports, calls: Cell::new(0) };
         for dir in COORDINATORS.map(|name| nodes.path(name)) {
             shell(&format!("mkdir '{0}' && mount -t tmpfs -o size={DISK_BYTES} tmpfs '{0}'", dir.display()));
         }
-        nodes.start_on("log");
+        nodes.start_on("replicated");
         nodes.call();
         nodes
     }
@@ -52,12 +47,24 @@ impl Nodes {
         SmallDisk(self.path(name))
     }
 
-    /// A coordinator's files of this kind, oldest first.
-    pub fn files(&self, name: &str, extension: &str) -> Vec<PathBuf> {
-        let paths = fs::read_dir(self.path(name).join("records")).unwrap().map(|entry| entry.unwrap().path());
-        let mut files = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|own| own == extension)));
-        files.sort();
-        files
+    /// A coordinator's segments of the update log, oldest first.
+    pub fn segments(&self, name: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.path(name).join("log")).unwrap().flatten();
+        let segments = files.filter(|file| file.file_name().to_string_lossy().starts_with("updates-00"));
+        let mut segments = Vec::from_iter(segments.map(|file| file.path()));
+        segments.sort();
+        segments
+    }
+
+    /// Damage to records that no summary has yet would make a seat doubt how far it had come.
+    pub fn await_summaries(&self) {
+        let modified = |path: PathBuf| path.metadata().unwrap().modified().unwrap();
+        for name in COORDINATORS {
+            let saved = || [0, 1].map(|it| modified(self.path(name).join(format!("log/updates-{it}.summary"))));
+            wait_for("a summary", || {
+                (saved().into_iter().max() > self.segments(name).pop().map(modified)).then_some(())
+            });
+        }
     }
 
     pub fn start_node(&mut self, name: &str) {
@@ -81,6 +88,15 @@ impl Nodes {
         wait_for(words, || self.running[name].output().contains(words).then_some(()));
     }
 
+    /// Waits until a seat has the log's first segment again, and counts.
+    pub fn await_copy(&self, name: &str) {
+        let first = self.path(name).join(format!("log/updates-{:020}.segment", 1));
+        wait_for("the seat to copy the log", || {
+            let status = get(&self.url("v1/status?min_superstep=0")).ok().filter(|_| first.exists())?;
+            status["log"]["seats"].as_array()?.iter().all(|seat| seat["state"] == "at_work").then_some(())
+        });
+    }
+
     /// Waits until one more call has been acknowledged, and gives its position.
     pub fn call(&self) -> u64 {
         let seq = self.calls.replace(self.calls.get() + 1);
@@ -89,14 +105,19 @@ impl Nodes {
 
     /// Adds about so much to the log. Few of the rows are new, so the graph and its checkpoints stay small.
     pub fn stream(&self, bytes: u64) {
-        let row = |seq| format!("large,{seq},expire,{},{},,\n", u64::MAX / (seq + 2), u64::MAX / 3 + seq + 1);
-        let rows = String::from_iter((0..2000_u64).map(row));
+        let rows = large_rows();
         for batch in 0..bytes / 38_000 {
             self.write(&rows);
             if batch % 16 == 0 {
                 self.call();
             }
         }
+    }
+
+    pub fn stream_until_refused(&self) {
+        let rows = large_rows();
+        let is_refused = |_| self.answer_to(&rows).is_some_and(|text| text.contains("no room for more of the log"));
+        assert!((0..2 * DISK_BYTES / 38_000).any(is_refused), "more was acknowledged than a disk holds");
     }
 
     pub fn await_checkpoint(&self) {
@@ -108,12 +129,11 @@ impl Nodes {
         });
     }
 
-    /// Stops the nodes, loses the logs and rebuilds them. The new cluster must take a write, and have every call.
+    /// Stops the nodes, and rebuilds the logs. The new cluster must take a write, and have every call.
     pub fn assert_rebuilt_whole(&mut self) {
         self.kill_all();
-        fs::remove_dir_all(self.path("log")).unwrap();
-        let witnesses = COORDINATORS.map(|name| format!("--witness={name}"));
-        let output = self.command(&["rebuild", "--into=new-log"]).args(witnesses).output().unwrap();
+        let seats = COORDINATORS.map(|name| format!("--seat={name}"));
+        let output = self.command(&["rebuild", "--into=new-log"]).args(seats).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         self.start_on("new-log");
         assert_eq!(self.await_status()["edges"], self.calls.get());
@@ -126,21 +146,22 @@ impl Nodes {
     }
 
     fn start_on(&mut self, log: &str) {
-        let (coordinators, interval) = (COORDINATORS.map(|name| self.address(name)), self.interval);
+        let coordinators = COORDINATORS.map(|name| self.address(name));
         let settings = format!(
             "[cluster]\nname = 'test'\ncoordinators = {coordinators:?}\nlog = '{log}'\nstore = 'store'\n\
-             [engine]\nprograms = ['fraud']\ncheckpoint_interval = '{interval}'\n[coordinator]\nworkers = 1"
+             [engine]\nprograms = ['fraud']\ncheckpoint_interval = '200ms'\n[coordinator]\nworkers = 1"
         );
         fs::write(self.path("tidewater.toml"), settings).unwrap();
         COORDINATORS.into_iter().chain(OTHERS).for_each(|name| self.start_node(name));
     }
 
     fn write(&self, rows: &str) -> u64 {
-        wait_for("a write", || {
-            let request = agent().post(self.url("v1/updates")).content_type("text/csv");
-            let mut answer = request.send(format!("source,seq,op,src,dst,weight,time\n{rows}")).ok()?;
-            serde_json::from_str::<Value>(&answer.body_mut().read_to_string().ok()?).ok()?["position"].as_u64()
-        })
+        wait_for("a write", || serde_json::from_str::<Value>(&self.answer_to(rows)?).ok()?["position"].as_u64())
+    }
+
+    fn answer_to(&self, rows: &str) -> Option<String> {
+        let request = agent().post(self.url("v1/updates")).content_type("text/csv");
+        request.send(format!("source,seq,op,src,dst,weight,time\n{rows}")).ok()?.body_mut().read_to_string().ok()
     }
 
     fn command(&self, arguments: &[&str]) -> Command {
@@ -157,4 +178,9 @@ impl Nodes {
     fn url(&self, path: &str) -> String {
         format!("http://{}/{path}", self.address("gateway"))
     }
+}
+
+fn large_rows() -> String {
+    let row = |seq| format!("large,{seq},expire,{},{},,\n", u64::MAX / (seq + 2), u64::MAX / 3 + seq + 1);
+    (0..2000_u64).map(row).collect()
 }

@@ -8,9 +8,9 @@ async fn the_status_and_verify_name_a_lost_write_that_was_given_up() {
     let nodes = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
     drop(nodes);
-    let go_back = cluster.save(&["log/updates"]);
+    let go_back = cluster.save(&["updates"]);
     let without_worker = [cluster.coordinator(0), cluster.coordinator(1), cluster.gateway(0)];
-    cluster.must_flag(0, 100).await;
+    cluster.anchor_flag(100).await;
     drop(without_worker);
 
     go_back();

@@ -1,5 +1,5 @@
-//! The upgrade from release 0.1.0, which had no witnesses. It noted how far the logs had got in the names of empty objects:
-//! a *receipt* for each gateway's last write, and a *milestone* for each leader's last superstep. The first witnesses
+//! The upgrade from release 0.1.0, which had no anchors. It noted how far the logs had got in the names of empty objects:
+//! a *receipt* for each gateway's last write, and a *milestone* for each leader's last superstep. The coordinators
 //! compare the logs with those once, and then delete them.
 
 use futures::future::try_join;
@@ -10,12 +10,12 @@ use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::record_id::RecordId;
 
-use super::follower::ADVICE;
+use super::ADVICE;
 
 const RECEIPTS: &str = "receipts";
 const MILESTONES: &str = "milestones";
 
-/// The names of a cluster's receipts and milestones, or nothing if it has had a witness.
+/// The names of a cluster's receipts and milestones, or nothing once anchors have taken their place.
 pub(super) struct Notes(Option<Vec<String>>);
 
 impl Notes {
@@ -73,36 +73,11 @@ async fn list_keys(control: &Control, cluster: ClusterId) -> Result<Vec<String>,
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::time::Duration;
 
-    use bytes::Bytes;
-    use tidewater_cluster::store::SharedStore;
-    use tidewater_host::{MemoryCluster, race};
     use tidewater_protocol::control::{ControlRecord, Declaration};
     use tidewater_protocol::epoch::Epoch;
 
     use super::*;
-    use crate::witness::Witness;
-
-    #[test]
-    fn the_first_witness_takes_the_receipts_place_only_if_the_log_has_their_writes() {
-        for (logged, is_sound) in [("write", true), ("rival", false)] {
-            let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
-            let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
-            let receipt = format!("receipts/{}-1-{:016x}", epoch.cluster, RecordId::new(1, b"write").checksum);
-            cluster.block_on(async {
-                let control = Control::connect(&host).await.unwrap();
-                control.propose(&ControlRecord::Claim(Arc::new(epoch))).await.unwrap();
-                host.updates.append(logged.into()).await.unwrap();
-                host.store.put(&receipt, Bytes::new()).await.unwrap();
-                let store = SharedStore::following(&host, &control);
-                race(async { drop(witness.run(&control, &store).await) }, host.runtime.sleep(Duration::from_secs(60)))
-                    .await;
-                assert_eq!(control.read(|state| state.halt_in_force().is_none()), is_sound);
-                assert_eq!((witness.is_sound(), host.store.contains(&receipt).await), (is_sound, Ok(!is_sound)));
-            });
-        }
-    }
 
     #[test]
     fn receipts_bind_the_update_log_and_milestones_the_control_log() {

@@ -12,16 +12,14 @@ use std::time::Instant;
 use reqwest::StatusCode;
 use tidewater_client::Wanted;
 use tidewater_harness::{PATIENCE, Process};
-use tidewater_host::Log;
-use tidewater_model::Record;
-use tidewater_storage::FolderLog;
+use tidewater_protocol::anchor::Anchors;
+use tidewater_storage::{StoreSpec, open_store};
 use tokio::runtime::Handle;
 
 use crate::roles::{Site, await_output};
 use crate::{extend_and_check, write};
 
 const ROLLED_BACK: &str = "it was wiped or rolled back";
-const UPDATES_LOST: &str = "the update log is not what it was";
 
 /// A cluster whose nodes are started one by one. Its settings list coordinators 0 and 1.
 struct ByHand {
@@ -73,23 +71,32 @@ impl ByHand {
         [self.coordinator(0), self.coordinator(1), self.gateway(0), self.worker()]
     }
 
-    /// Copies these folders aside, and returns what puts the copies in their places.
+    /// Copies these folders aside, and returns what puts the copies in their places. The name of a log stands for every
+    /// seat's files of it.
     fn save<'a>(&'a self, names: &'a [&str]) -> impl Fn() + 'a {
+        let is_log = |name: &str| ["updates", "control"].contains(&name);
         let saved = |name: &str| self.path(&format!("saved-{}", name.replace('/', "-")));
-        names.iter().for_each(|name| copy(&self.path(name), &saved(name)));
+        names.iter().for_each(|name| copy(&self.path(if is_log(name) { "log" } else { name }), &saved(name)));
         move || {
             for name in names {
-                fs::remove_dir_all(self.path(name)).unwrap();
-                copy(&saved(name), &self.path(name));
+                if is_log(name) {
+                    files_of(&self.path("log"), name).iter().for_each(|file| fs::remove_file(file).unwrap());
+                    for file in files_of(&saved(name), name) {
+                        copy(&file, &self.path("log").join(file.strip_prefix(saved(name)).unwrap()));
+                    }
+                } else {
+                    fs::remove_dir_all(self.path(name)).unwrap();
+                    copy(&saved(name), &self.path(name));
+                }
             }
         }
     }
 
-    /// Has the store give errors for its anchors, as a link to itself does.
-    fn break_anchors(&self) {
-        let folder = self.path("store/anchors");
-        drop(fs::remove_dir_all(&folder));
-        symlink(&folder, &folder).unwrap();
+    /// Has a write acknowledged that the store knows of too, and returns its position.
+    async fn anchor_flag(&self, number: u64) -> u64 {
+        let position = self.must_flag(0, number).await;
+        await_anchor(&self.path("store"), position).await;
+        position
     }
 
     async fn request(&self, gateway: u16, path: &str, body: Option<String>) -> (StatusCode, String) {
@@ -152,48 +159,45 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-/// The files that hold a log's records.
-fn segments(folder: &Path) -> Vec<PathBuf> {
+/// The seats' files of one log.
+fn files_of(folder: &Path, log: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { segments(&path) } else { vec![path] }).collect()
+    let files = paths.flat_map(|path| if path.is_dir() { files_of(&path, log) } else { vec![path] });
+    files.filter(|file| file.file_name().unwrap().to_string_lossy().starts_with(log)).collect()
+}
+
+/// Waits until the store knows that the update log has reached this position.
+pub async fn await_anchor(store: &Path, position: u64) {
+    let (store, began) = (open_store(&StoreSpec::Folder(store.into()), &Handle::current()).unwrap(), Instant::now());
+    while !Anchors::list(&*store).await.unwrap().iter().any(|it| it.ranges.updates.until >= position) {
+        assert!(began.elapsed() < PATIENCE, "position {position} is never anchored");
+        tokio::time::sleep(PATIENCE / 1000).await;
+    }
 }
 
 #[tokio::test]
-async fn a_lost_write_that_one_coordinator_and_the_store_anchored_is_missed_at_a_start_without_the_store() {
+async fn logs_that_went_back_on_every_seat_take_no_write_without_the_store_and_are_refused_with_it_until_they_are_put_back()
+ {
     let cluster = ByHand::new();
-    let nodes = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
+    let nodes = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
     drop(nodes);
     let go_back = cluster.save(&["log"]);
-    let nodes = [cluster.coordinator(0), cluster.gateway(0)];
-    cluster.must_flag(0, 100).await;
-    drop(nodes);
-
-    go_back();
-    cluster.break_anchors();
-    let [first, _gateway, _worker] = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
-    cluster.assert_refuses_writes(0).await;
-    let _second = cluster.coordinator(1);
-    await_output(&first, ROLLED_BACK);
-    cluster.await_health("halted").await;
-    cluster.assert_refuses_writes(0).await;
-}
-
-#[tokio::test]
-async fn a_lost_write_is_missed_though_the_store_goes_back_too_and_the_worker_loses_its_disk() {
-    let cluster = ByHand::new();
-    let nodes = cluster.start_all();
-    extend_and_check(&cluster.site.client(), 0).await;
-    drop(nodes);
-    let go_back = cluster.save(&["log", "store"]);
-    let nodes = cluster.start_all();
-    let position = cluster.must_flag(0, 100).await;
+    let nodes = [cluster.coordinator(0), cluster.coordinator(1), cluster.gateway(0)];
+    let position = cluster.anchor_flag(100).await;
     drop(nodes);
 
     copy(&cluster.path("log"), &cluster.path("newer-log"));
     go_back();
-    fs::remove_dir_all(cluster.path("disks/worker")).unwrap();
+    // A link to itself gives errors.
+    let (anchors, aside) = (cluster.path("store/anchors"), cluster.path("anchors"));
+    fs::rename(&anchors, &aside).and_then(|()| symlink(&anchors, &anchors)).unwrap();
     let nodes = cluster.start_all();
+    await_output(&nodes[0], "only once it has seen the cluster's store");
+    cluster.assert_refuses_writes(0).await;
+    // In one step, since a store with no anchors at all would be believed.
+    symlink(&aside, cluster.path("link")).and_then(|()| fs::rename(cluster.path("link"), &anchors)).unwrap();
+    await_output(&nodes[0], ROLLED_BACK);
     cluster.await_health(ROLLED_BACK).await;
     cluster.assert_refuses_writes(0).await;
     drop(nodes);
@@ -206,30 +210,21 @@ async fn a_lost_write_is_missed_though_the_store_goes_back_too_and_the_worker_lo
 }
 
 #[tokio::test]
-async fn later_writes_do_not_hide_a_lost_one_from_a_frozen_leader() {
+async fn the_last_write_outlives_a_seat_and_the_store_going_back_and_the_loss_of_the_workers_disk() {
     let cluster = ByHand::new();
-    let [_first, _second, _gateway, worker] = cluster.start_all();
-    let _other_gateway = cluster.gateway(1);
-    cluster.must_flag(1, 1).await;
+    let nodes = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
-    let signal =
-        |name: &str| assert!(Command::new("kill").args([name, &worker.pid().to_string()]).status().unwrap().success());
-    signal("-STOP");
+    drop(nodes);
+    let go_back = cluster.save(&["log/seat-0", "store"]);
+    let nodes = cluster.start_all();
+    let position = cluster.must_flag(0, 100).await;
+    drop(nodes);
 
-    let files = segments(&cluster.path("log/updates"));
-    let before = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
-    let lost = cluster.must_flag(0, 100).await;
-    // In place, so that no reader's open file keeps the write.
-    files.iter().zip(before).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
-    cluster.assert_refuses_writes(1).await;
-    // A gateway that has already heard of the loss logs nothing, so a record that none wrote may have to fill the place.
-    let log = FolderLog::open(&cluster.path("log/updates"), &Handle::current()).unwrap();
-    assert!(log.append(Record::Advance(0).encode()).await.unwrap() >= lost);
-    cluster.assert_refuses_writes(0).await;
-    signal("-CONT");
-    cluster.await_health(UPDATES_LOST).await;
-    let (status, body) = cluster.request(0, &format!("/v1/subscribers/100?min_cutoff={lost}&wait_ms=500"), None).await;
-    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{body}");
+    go_back();
+    fs::remove_dir_all(cluster.path("disks/worker")).unwrap();
+    let _nodes = cluster.start_all();
+    cluster.site.client().status(Wanted::including(position)).await.unwrap();
+    assert_eq!(cluster.request(0, "/v1/subscribers/100", None).await.0, StatusCode::OK);
 }
 
 #[tokio::test]
@@ -248,7 +243,7 @@ async fn a_gateway_that_is_left_with_the_old_logs_and_store_takes_no_write_after
 }
 
 #[tokio::test]
-async fn an_order_is_acknowledged_only_once_it_is_anchored() {
+async fn an_order_is_acknowledged_only_once_the_seats_have_it() {
     let cluster = ByHand::new();
     let [first, second, _gateway, _worker] = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
@@ -261,25 +256,20 @@ async fn an_order_is_acknowledged_only_once_it_is_anchored() {
     assert_eq!(order(1).await, StatusCode::OK);
     drop([first, second]);
     assert_eq!(order(2).await, StatusCode::SERVICE_UNAVAILABLE);
-    cluster.await_health("too few coordinators").await;
+    cluster.await_health("log").await;
 }
 
 #[tokio::test]
-async fn logs_whose_witnesses_have_all_lost_their_disks_go_on_only_at_an_operators_word() {
+async fn logs_whose_seats_have_mostly_lost_their_disks_go_on_only_at_an_operators_word() {
     let mut cluster = ByHand::new();
     let nodes = cluster.start_all();
     extend_and_check(&cluster.site.client(), 0).await;
+    // Any seat may have missed the last records, but not all before a later second's.
+    cluster.anchor_flag(100).await;
     drop(nodes);
-    let nodes = {
-        let go_back = cluster.save(&["log", "store"]);
-        let nodes = cluster.start_all();
-        cluster.must_flag(0, 100).await;
-        drop(nodes);
-        go_back();
-        fs::remove_dir_all(cluster.path("disks")).unwrap();
-        cluster.start_all()
-    };
-    cluster.await_health("once with --accept-loss").await;
+    ["log/seat-0", "log/seat-2"].iter().for_each(|seat| fs::remove_dir_all(cluster.path(seat)).unwrap());
+    let nodes = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
+    await_output(&nodes[0], "with --accept-loss");
     cluster.assert_refuses_writes(0).await;
     drop(nodes);
 
@@ -315,7 +305,7 @@ async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_momen
     let nodes = cluster.start_all();
     let mut shown = cluster.superstep_after_pins(1).await;
     drop(nodes);
-    let go_back = cluster.save(&["log/control", "store", "disks"]);
+    let go_back = cluster.save(&["control", "store", "disks"]);
     for loses_disks in [false, false, true, true] {
         go_back();
         if loses_disks {
@@ -330,7 +320,7 @@ async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_momen
 }
 
 #[tokio::test]
-async fn damage_to_the_record_at_a_checkpoints_cutoff_halts_nothing() {
+async fn damage_to_all_copies_but_one_of_the_record_at_a_checkpoints_cutoff_halts_nothing() {
     let cluster = ByHand::new();
     let nodes = cluster.start_all();
     let position = write(&cluster.site.client(), 0).await;
@@ -339,11 +329,11 @@ async fn damage_to_the_record_at_a_checkpoints_cutoff_halts_nothing() {
     // A new epoch saves a checkpoint at once.
     let nodes = cluster.start_all();
     symlink(cluster.path("log"), cluster.site.folder.path().join("log")).unwrap();
-    cluster.site.await_control(|state| state.checkpoints().any(|kept| kept.cutoff == position)).await;
+    cluster.site.await_control(|state| state.checkpoints().any(|kept| kept.cutoff >= position)).await;
     drop(nodes);
 
     let mut damaged = 0;
-    for file in segments(&cluster.path("log/updates")) {
+    for file in ["log/seat-0", "log/seat-2"].iter().flat_map(|seat| files_of(&cluster.path(seat), "updates")) {
         let mut bytes = fs::read(&file).unwrap();
         if let Some(place) = bytes.windows(4).position(|window| window == b"test") {
             bytes[place] ^= 0xff;

@@ -1,12 +1,13 @@
-//! Workers that recover while they reach only a broker whose update log has stopped short.
+//! Workers that recover while they reach only a deposed leader of the update log, whose copy has stopped short.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
 use tidewater_protocol::control::ControlRecord;
 
-use super::witnesses::all_workers;
+use super::anchors::all_workers;
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::cluster::GATEWAYS;
@@ -28,6 +29,7 @@ pub(crate) async fn run(load: &Load) -> Verdict {
     warm_up(load).await?;
     recovery(load).await?;
     let stale = [world.updates.copy(world.updates.end()), Arc::clone(&world.control)];
+    stale[0].is_deposed.store(true, Ordering::Relaxed);
     progress(load, GATEWAYS[0]).await?;
     let restart = || Fault::Crash(all_workers(cluster), Disk::Intact);
     let cut_off = all_workers(cluster).into_iter().map(|node| (node, stale.clone()));
@@ -35,9 +37,7 @@ pub(crate) async fn run(load: &Load) -> Verdict {
     world.sleep(A_WHILE * 6).await;
     let is_halt = |payload: &[u8]| matches!(ControlRecord::decode(payload), Ok(ControlRecord::Halt { .. }));
     let has_halted = world.control.records().iter().any(|logged| is_halt(&logged.payload));
-    require!("left out", !has_halted, "one broker's word halted the cluster");
+    require!("left out", !has_halted, "a deposed leader's word halted the cluster");
     restart().during(cluster, async { world.private_logs.lock().clear() }).await;
-    let overruled = world.observer.take_warnings("the witnesses have read other records");
-    world.observer.count("leaders that the witnesses overruled", overruled as u64);
     recovery(load).await
 }

@@ -1,0 +1,114 @@
+//! Telling the store how far the logs have come.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_cluster::control::Control;
+use tidewater_host::{Log, LogError, LogName, PerLog};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Anchors, LogRange};
+
+use super::comparison::Found;
+use crate::limits::anchors::{BYTES_MAX, READ_LIMIT, RECORDS_MAX, RECORDS_MIN};
+
+/// The active coordinator's part.
+pub(super) struct Storer {
+    /// How many records the next anchor covers. Every coordinator reads them, so of large ones it takes fewer.
+    records: PerLog<Position>,
+}
+
+impl Default for Storer {
+    fn default() -> Self {
+        Self { records: PerLog::from_fn(|_| RECORDS_MAX) }
+    }
+}
+
+impl Storer {
+    /// Puts new anchors in the place of the `stored` ones, which the logs have been found to contain. A failure is left
+    /// to the next time.
+    pub(super) async fn store(&mut self, control: &Control, found: &Found, mut stored: Vec<Anchors>) {
+        let host = control.host();
+        let (mut anchors, control_end, restored) = control.read(|state| {
+            stored.retain(|it| it.is_of_cluster(state));
+            let losses_accepted = state.lost_writes().accepted_count();
+            let anchors = Anchors { cluster: state.cluster(), losses_accepted, ranges: PerLog::default() };
+            (anchors, state.position(), state.restored_cutoff())
+        });
+        let Ok(update_end) = host.updates.end_hint().await else { return };
+        let ends = PerLog { updates: update_end, control: control_end };
+        for log in LogName::BOTH {
+            let binding = stored.iter().filter(|it| it.losses_accepted >= anchors.losses_accepted);
+            let furthest = binding.map(|it| it.ranges[log]).max().filter(|range| range.until >= ends[log]);
+            // Earlier updates came with a backup, and are in the store.
+            let first = if log == LogName::Updates { restored } else { 0 };
+            let reading = self.last_records(found, &**log.of(host), log, first, ends[log]);
+            anchors.ranges[log] = match furthest {
+                Some(range) => range,
+                None => match host.runtime.within(READ_LIMIT, reading).await {
+                    Some(Ok(range)) => range,
+                    _ => return,
+                },
+            };
+        }
+        let is_due = anchors.is_significant() && !stored.contains(&anchors);
+        if is_due && host.store.put(&anchors.key(), Bytes::new()).await.is_err() {
+            return;
+        }
+        stored.retain(|older| supersedes(&anchors, older));
+        let store = Arc::clone(&host.store);
+        host.runtime.spawn(Box::pin(async move {
+            for older in stored {
+                drop(store.delete(&older.key()).await);
+            }
+        }));
+    }
+
+    /// As many of the last records up to `end` as can be read, of those after `first`.
+    async fn last_records(
+        &mut self,
+        found: &Found,
+        log: &dyn Log,
+        name: LogName,
+        first: Position,
+        end: Position,
+    ) -> Result<LogRange, LogError> {
+        let mut count = self.records[name].min(end.saturating_sub(first));
+        loop {
+            match found.read(log, name, (end - count, end)).await {
+                Ok((range, bytes)) => {
+                    let fitting = (count * BYTES_MAX).checked_div(bytes as u64).unwrap_or(RECORDS_MAX);
+                    self.records[name] = fitting.clamp(RECORDS_MIN, RECORDS_MAX);
+                    return Ok(range);
+                }
+                Err(LogError::Trimmed(_) | LogError::Untrustworthy(_)) => count /= 2,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// Whether `newer` makes `older` needless, given that the logs contain both. Of two that reach as far, just one does.
+fn supersedes(newer: &Anchors, older: &Anchors) -> bool {
+    let order = |it: &Anchors| (it.losses_accepted, it.ranges.control, it.ranges.updates, it.cluster.is_some());
+    let covers = LogName::BOTH.iter().all(|&log| newer.ranges[log].until >= older.ranges[log].until);
+    order(newer) > order(older) && (covers || newer.losses_accepted > older.losses_accepted)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::record_id::RecordId;
+
+    use super::*;
+
+    fn anchors(losses_accepted: usize, updates: u64, control: u64) -> Anchors {
+        let range = |position| LogRange::of(RecordId::new(position, b"record"));
+        Anchors { cluster: None, losses_accepted, ranges: PerLog { updates: range(updates), control: range(control) } }
+    }
+
+    #[test]
+    fn anchors_are_deleted_only_for_others_that_reach_as_far_in_both_logs_or_have_given_them_up() {
+        let older = anchors(0, 5, 5);
+        let newer = [anchors(0, 6, 5), anchors(0, 5, 6), anchors(1, 1, 1), older, anchors(0, 4, 9), anchors(0, 9, 4)];
+        assert_eq!(newer.map(|newer| supersedes(&newer, &older)), [true, true, true, false, false, false]);
+    }
+}
