@@ -37,6 +37,7 @@ struct State {
     pump: Option<Waker>,
     /// The pump has written everything, and waits to be woken.
     idle: bool,
+    is_just_woken: bool,
     closed: bool,
     /// Why it was closed, until the pump has been told.
     failure: Option<Failure>,
@@ -58,6 +59,7 @@ impl Outbox {
         let mut state = self.state.lock();
         state.admit(frame, self.limit_bytes);
         if state.idle {
+            state.is_just_woken = true;
             state.wake_pump();
         }
     }
@@ -105,12 +107,16 @@ impl State {
         }
     }
 
-    /// Ready when the pump has had its turn, and there is more to write.
+    /// Ready when the pump has had its turn and there is more to write, and when it has just been woken. Tokio runs a task
+    /// right after the one that woke it, so without giving way first it would send each of many answers by itself.
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Failure>> {
         if self.closed {
             return Poll::Ready(Err(self.failure.take().unwrap_or(Failure::Closed)));
         }
         self.pump = Some(context.waker().clone());
+        if std::mem::take(&mut self.is_just_woken) {
+            return Poll::Ready(Ok(()));
+        }
         if !self.idle {
             match ready!(self.write(context))? {
                 Progress::Partial => return Poll::Ready(Ok(())),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use event_listener::Event;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -19,7 +20,7 @@ use tidewater_host::{
 use tidewater_model::Position;
 use tidewater_model::hash::{below, mix};
 
-use self::reader::Reader;
+use self::reader::{Preference, Reader};
 use self::voters::{STATUS_TIME, Voters, replaced};
 use crate::frame::RecordId;
 use crate::rules;
@@ -33,6 +34,10 @@ const SUSPICION_TIME: Duration = Duration::from_millis(50);
 /// A record is sent again after this long, in case it was lost.
 const RESEND_TIME: Duration = Duration::from_millis(1500);
 const RESEND_PAUSE: Duration = Duration::from_millis(5);
+/// With so many appends on their way, further ones wait for the next answer, and then share a packet,
+const UNGATHERED_MAX: usize = 2;
+/// but no longer than this.
+const GATHERING_TIME: Duration = Duration::from_millis(5);
 /// Beyond this much that waits for an answer, appends are refused at once. Otherwise under too much load all would be late.
 const WAITING_BYTES_MAX: usize = 64 << 20;
 
@@ -44,7 +49,9 @@ pub struct Client {
     writer: u64,
     appends: AtomicU64,
     waiting_bytes: AtomicUsize,
-    preferred: usize,
+    under_way: AtomicUsize,
+    answered: Event,
+    preferred: Preference,
 }
 
 impl Client {
@@ -58,15 +65,16 @@ impl Client {
         seed: u64,
     ) -> Self {
         assert!(!seats.is_empty(), "a log has at least one seat");
-        let preferred = below(mix(seed), seats.len());
+        let preferred = Preference { seat: below(mix(seed), seats.len()), spares_leader: log == LogName::Updates };
         let voters = Arc::new(Voters::new(cluster_tag(cluster), seats, log, runtime, network));
-        Self { voters, writer: seed, appends: AtomicU64::new(0), waiting_bytes: AtomicUsize::new(0), preferred }
+        let (appends, waiting_bytes, under_way, answered) = Default::default();
+        Self { voters, writer: seed, appends, waiting_bytes, under_way, answered, preferred }
     }
 
-    /// Its readers ask this seat first. Otherwise clients spread over all.
+    /// Its readers ask this seat first. Otherwise clients spread over all, and those of the update log over the followers.
     #[must_use]
     pub fn preferring(self, seat: usize) -> Self {
-        Self { preferred: seat % self.voters.seats, ..self }
+        Self { preferred: Preference { seat: seat % self.voters.seats, spares_leader: false }, ..self }
     }
 
     /// What each seat says of itself, if it answers within a second.
@@ -94,6 +102,12 @@ impl Client {
     async fn send_until_committed(&self, payload: Bytes) -> Result<Position, LogError> {
         let Self { voters, writer, .. } = self;
         let id = RecordId { writer: *writer, number: self.appends.fetch_add(1, Ordering::Relaxed) };
+        let answered = self.answered.listen();
+        if self.under_way.load(Ordering::Relaxed) >= UNGATHERED_MAX {
+            voters.runtime.within(GATHERING_TIME, answered).await;
+        }
+        self.under_way.fetch_add(1, Ordering::Relaxed);
+        let _under_way = UnderWay(self);
         // Set once a copy may be in the log.
         let mut sent_after = None;
         loop {
@@ -186,6 +200,15 @@ struct Waiting<'a> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+struct UnderWay<'a>(&'a Client);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.under_way.fetch_sub(1, Ordering::Relaxed);
+        self.0.answered.notify(usize::MAX);
     }
 }
 

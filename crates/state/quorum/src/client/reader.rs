@@ -1,7 +1,7 @@
 //! Following a log. Any voter serves committed records, so one that is behind is late and never wrong.
 //!
 //! A reader cannot tell a quiet log from a voter that is frozen or behind. So it soon asks a second and a third as well,
-//! and stays with whichever has records first.
+//! and stays with whichever has records first. That would be the leader, which has most to send, so it is asked last.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,6 +30,12 @@ const SILENCE: Duration = POLL_TIME.saturating_mul(3);
 const ABSENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
+pub struct Preference {
+    pub seat: usize,
+    pub spares_leader: bool,
+}
+
+#[derive(Clone, Copy)]
 struct Source {
     seat: usize,
     /// Whether it has more than it sent.
@@ -40,7 +46,7 @@ type Fetched = Result<(Source, Vec<Frame>), LogError>;
 
 pub struct Reader {
     voters: Arc<Voters>,
-    preferred: usize,
+    preferred: Preference,
     source: Source,
     returns_at: Duration,
     /// The last position that has been fetched.
@@ -51,8 +57,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(voters: Arc<Voters>, preferred: usize, position: Position) -> Self {
-        let source = Source { seat: preferred, is_ahead: true };
+    pub fn new(voters: Arc<Voters>, preferred: Preference, position: Position) -> Self {
+        let source = Source { seat: preferred.seat, is_ahead: true };
         Self { voters, preferred, source, returns_at: Duration::ZERO, position, fetched: VecDeque::new(), fetch: None }
     }
 }
@@ -66,10 +72,10 @@ impl LogReader for Reader {
             }
             let now = self.voters.runtime.now();
             if self.fetch.is_none() && now >= self.returns_at {
-                (self.source.seat, self.returns_at) = (self.preferred, now + ABSENCE);
+                (self.source.seat, self.returns_at) = (self.preferred.seat, now + ABSENCE);
             }
-            let fetched =
-                self.fetch.get_or_insert_with(|| fetch(self.voters.clone(), self.source, self.position).boxed()).await;
+            let start = || fetch(self.voters.clone(), self.source, self.preferred.spares_leader, self.position).boxed();
+            let fetched = self.fetch.get_or_insert_with(start).await;
             self.fetch = None;
             let (source, frames) = fetched?;
             (self.source, self.position) = (source, self.position + frames.len() as u64);
@@ -79,9 +85,9 @@ impl LogReader for Reader {
 }
 
 /// Waits for some records after that position, through any outage.
-async fn fetch(voters: Arc<Voters>, mut source: Source, after: Position) -> Fetched {
+async fn fetch(voters: Arc<Voters>, mut source: Source, spares_leader: bool, after: Position) -> Fetched {
     loop {
-        match ask_around(&voters, source, after).await {
+        match ask_around(&voters, source, voters.leading_seat().filter(|_| spares_leader), after).await {
             Ok((answered, frames)) if frames.is_empty() => source = answered,
             Ok(fetched) => return Ok(fetched),
             Err(refusals) => {
@@ -96,8 +102,10 @@ async fn fetch(voters: Arc<Voters>, mut source: Source, after: Position) -> Fetc
 }
 
 /// The first answer with records, or that says that there are none yet. Otherwise, what the voters said instead.
-async fn ask_around(voters: &Voters, first: Source, after: Position) -> Result<(Source, Vec<Frame>), Vec<Answer>> {
-    let mut unasked = (0..voters.seats).map(|turn| (first.seat + turn) % voters.seats);
+async fn ask_around(voters: &Voters, first: Source, spared: Option<usize>, after: Position) -> Result<(Source, Vec<Frame>), Vec<Answer>> {
+    let mut seats = Vec::from_iter((0..voters.seats).map(|turn| (first.seat + turn) % voters.seats));
+    seats.sort_by_key(|seat| Some(*seat) == spared);
+    let mut unasked = seats.into_iter();
     let (mut asked, mut refusals) = (FuturesUnordered::new(), Vec::new());
     loop {
         asked.extend(unasked.next().map(|seat| voters.call(seat, Request::Read { after }).map(move |it| (seat, it))));

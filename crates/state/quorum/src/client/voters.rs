@@ -69,6 +69,11 @@ impl Voters {
         self.view.with(|view| view.addresses[seat].clone())
     }
 
+    /// The seat that was last known to lead.
+    pub fn leading_seat(&self) -> Option<usize> {
+        self.view.with(|view| view.leader.map(|leader| leader.seat))
+    }
+
     /// It has no limit of time.
     pub async fn call(&self, seat: usize, request: Request) -> Option<Answer> {
         let (address, origin) = self.view.with(|view| (view.addresses[seat].clone(), view.origin));

@@ -1,16 +1,30 @@
 //! What only the leader does: it takes records, gives out markers, and knows when to step aside.
+//!
+//! It takes records in rounds. Those that come while one round is on its way to the disks wait for its commit, and then go
+//! together. So a leader's packets and syncs depend on the round trip, and not on how many writers it has.
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_host::RECORD_BYTES_MAX;
 use tidewater_model::Position;
 
-use super::{HEARTBEAT_TICKS, Node, UNSETTLED_BYTES_MAX};
+use super::{HEARTBEAT_TICKS, MESSAGE_BYTES, Node, UNSETTLED_BYTES_MAX};
 use crate::config::{NO_ROOM, Proposal};
 use crate::frame::{Frame, RecordId};
 use crate::rules::{PATIENCE_TICKS, Point, Standing, Weight, majority};
 use crate::status::Room;
 use crate::store::log_name;
 use crate::wire::{Answer, raft_id};
+
+/// What a record that waits costs beyond its bytes.
+const RECORD_OVERHEAD_BYTES: u64 = 128;
+
+/// The records that wait for the next round.
+#[derive(Default)]
+pub(super) struct Gathered {
+    records: Vec<(RecordId, Position, Bytes, oneshot::Sender<Answer>)>,
+    bytes: u64,
+}
 
 impl Node {
     /// Whether it leads, and has committed all that earlier leaders did.
@@ -24,14 +38,30 @@ impl Node {
     }
 
     /// The answer comes once the record is committed. It is cancelled if this voter stops leading first.
-    pub fn append(&mut self, id: RecordId, after: Position, payload: &[u8]) -> oneshot::Receiver<Answer> {
+    pub fn append(&mut self, id: RecordId, after: Position, payload: Bytes) -> oneshot::Receiver<Answer> {
         let (writer, answer) = oneshot::channel();
-        match self.place(id, after, payload) {
-            Ok(position) => self.writers.entry(position).or_default().push(writer),
-            Err(refusal) => drop(writer.send(refusal)),
+        self.gathered.bytes += payload.len() as u64 + RECORD_OVERHEAD_BYTES;
+        self.gathered.records.push((id, after, payload, writer));
+        self.begin_round_if_due();
+        answer
+    }
+
+    /// Records join a round until it has been sent. A full message has nothing to gain by waiting.
+    pub(super) fn begin_round_if_due(&mut self) {
+        let is_open = self.committed() == self.store().last() || self.has_news_for_followers;
+        if is_open || !self.is_in_office() || self.gathered.bytes >= MESSAGE_BYTES {
+            self.begin_round();
+        }
+    }
+
+    fn begin_round(&mut self) {
+        for (id, after, payload, writer) in std::mem::take(&mut self.gathered).records {
+            match self.place(id, after, &payload) {
+                Ok(position) => self.writers.entry(position).or_default().push(writer),
+                Err(refusal) => drop(writer.send(refusal)),
+            }
         }
         self.answer_writers();
-        answer
     }
 
     fn place(&mut self, id: RecordId, after: Position, payload: &[u8]) -> Result<Position, Answer> {
@@ -109,6 +139,8 @@ impl Node {
             tracing::warn!("giving up the lead of the {} log: others have more room", log_name(self.log));
             return self.step_down();
         }
+        // Over a long way, or with a slow disk, several rounds are under way at once.
+        self.begin_round();
         (0..self.peers.len()).for_each(|seat| self.give_marker(seat));
         // The followers' clocks have run on while this one stood still.
         if is_late || self.now.is_multiple_of(HEARTBEAT_TICKS) {

@@ -21,6 +21,7 @@ use tidewater_host::{Address, LogName};
 use tidewater_model::Position;
 
 use self::gate::Tally;
+use self::leading::Gathered;
 use self::peers::Peer;
 use self::repeats::Repeats;
 use self::timer::ElectionTimer;
@@ -78,6 +79,9 @@ pub struct Node {
     held: VecDeque<(u64, usize, Body)>,
     outbox: Vec<(Address, Envelope)>,
     has_news_for_followers: bool,
+    /// What it has last told them is committed.
+    announced: Position,
+    gathered: Gathered,
     /// The writers who wait for each position.
     writers: BTreeMap<Position, Vec<oneshot::Sender<Answer>>>,
 }
@@ -94,6 +98,8 @@ impl Node {
             max_size_per_msg: MESSAGE_BYTES,
             max_inflight_msgs: MESSAGES_IN_FLIGHT,
             pre_vote: true,
+            // A commit is announced with the next records, if any have gathered.
+            skip_bcast_commit: true,
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -122,6 +128,8 @@ impl Node {
             held: VecDeque::new(),
             outbox: Vec::new(),
             has_news_for_followers: false,
+            announced: 0,
+            gathered: Gathered::default(),
             writers: BTreeMap::new(),
             config,
         };
@@ -262,12 +270,17 @@ impl Node {
 
     pub fn has_messages(&self) -> bool {
         let is_released = self.held.front().is_some_and(|(batch, ..)| *batch <= self.store().batches_ended());
-        is_released || self.has_news_for_followers || !self.outbox.is_empty()
+        is_released || self.has_news_for_followers || self.has_new_commit() || !self.outbox.is_empty()
     }
 
     /// A leader's entries are sent while it syncs them itself, and all that it has gained since the last call go together.
     pub fn take_messages(&mut self) -> Vec<(Address, Envelope)> {
+        if self.has_new_commit() {
+            self.begin_round_if_due();
+            self.has_news_for_followers = true;
+        }
         if std::mem::take(&mut self.has_news_for_followers) && self.leads() {
+            self.announced = self.committed();
             self.raft.bcast_append();
             self.absorb();
         }
@@ -282,6 +295,10 @@ impl Node {
             }
         }
         std::mem::take(&mut self.outbox)
+    }
+
+    fn has_new_commit(&self) -> bool {
+        self.leads() && self.committed() > self.announced
     }
 
     fn step(&mut self, message: Message) {
@@ -341,6 +358,7 @@ impl Node {
         self.tally = Tally::new(term, role, self.peers.len(), self.store().last());
         // Their records may yet be committed. They send them again, and the next leader knows.
         self.writers.clear();
+        self.gathered = Gathered::default();
     }
 
     fn step_down(&mut self) {

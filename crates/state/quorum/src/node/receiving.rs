@@ -95,8 +95,13 @@ impl Node {
         if self.tally.take(from.seat, &body, last) || !self.passes(from, &body) {
             return;
         }
+        let committed = self.committed();
         // It fails only for kinds of message that are never given to it.
         _ = self.raft.step(body.to_message(from.seat, self.config.seat, self.peers.len()));
+        // The notice of a commit needs no answer. If it was a probe too, the next one gets that.
+        if body.kind == Kind::Append && body.frames.is_empty() && self.committed() > committed {
+            self.raft.msgs.clear();
+        }
         if self.raft.raft_log.unstable_snapshot().is_some() {
             self.store_mut().skip_to(body.at, body.markers);
             self.raft.raft_log.stable_snap(body.at.index);
