@@ -102,6 +102,13 @@ pub const LOG_BUGS: &[Bug] = &[
         replace: "None",
     },
     Bug {
+        name: "A new leader takes its predecessors' records to have cost nothing",
+        caught_in: "quorum",
+        file: "crates/state/quorum/src/node/mod.rs",
+        find: "Spending::after(self.tally.opening)",
+        replace: "Spending::default()",
+    },
+    Bug {
         name: "A deposed leader alone proves the end of the log",
         caught_in: "quorum",
         file: "crates/state/quorum/src/client/mod.rs",

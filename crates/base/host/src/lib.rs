@@ -11,6 +11,7 @@ mod log;
 mod log_name;
 mod memory;
 mod network;
+mod quota;
 mod runtime;
 mod semaphore;
 mod store;
@@ -25,6 +26,7 @@ pub use log::{Entry, Log, LogControllers, LogCopies, LogError, LogReader, LogSea
 pub use log_name::{LogName, PerLog};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
+pub use quota::{Amounts, Quota, Spending};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};
 

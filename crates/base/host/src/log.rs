@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidewater_model::Position;
 
-use crate::Address;
+use crate::{Address, Quota};
 
 /// The largest record that a log takes.
 pub const RECORD_BYTES_MAX: usize = 2 << 20;
@@ -42,6 +42,12 @@ impl LogError {
 pub trait Log: Send + Sync {
     /// Returns once the record is durable. A record appended after that gets a greater position.
     async fn append(&self, payload: Bytes) -> Result<Position, LogError>;
+
+    /// The same, unless the records that its writer has not counted have taken more than `quota` allows, or may have.
+    /// Then it is `None`, and the record will never be in the log. A log that has one writer need not look.
+    async fn append_within(&self, payload: Bytes, _quota: Quota) -> Result<Option<Position>, LogError> {
+        self.append(payload).await.map(Some)
+    }
 
     /// The position of the last record, or 0, on one broker's word. A deposed broker answers too, so nothing final may
     /// rest on this: only an append, or [`Log::proven_end`], tells where the end is.

@@ -15,7 +15,8 @@ use futures::future::BoxFuture;
 use tidewater_model::Position;
 
 use crate::{
-    Address, Entry, Host, Log, LogError, LogReader, Network, Runtime, Service, Store, StoreError, Unreachable,
+    Address, Entry, Host, Log, LogError, LogReader, Network, Quota, Runtime, Service, Spending,
+    Store, StoreError, Unreachable,
 };
 
 /// A cluster's logs, store, network and clock, on one thread. Time passes only while every task is waiting.
@@ -159,7 +160,7 @@ impl Network for MemoryNetwork {
 
 /// The records, and the readers that have reached the end. It never takes up the permission to trim.
 #[derive(Clone, Default)]
-struct MemoryLog(Arc<Mutex<(Vec<Bytes>, Vec<Waiter>)>>);
+struct MemoryLog(Arc<Mutex<(Vec<Bytes>, Vec<Waiter>)>>, Arc<Mutex<Spending>>);
 
 #[async_trait]
 impl Log for MemoryLog {
@@ -168,6 +169,16 @@ impl Log for MemoryLog {
         records.push(payload);
         readers.clear();
         Ok(records.len() as Position)
+    }
+
+    async fn append_within(&self, payload: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        let (records, readers) = &mut *lock(&self.0);
+        let position = records.len() as Position + 1;
+        Ok(lock(&self.1).take(quota, position).then(|| {
+            records.push(payload);
+            readers.clear();
+            position
+        }))
     }
 
     async fn end_hint(&self) -> Result<Position, LogError> {

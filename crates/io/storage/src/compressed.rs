@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Log, LogCopies, LogError, LogReader, LogSeat, RECORD_BYTES_MAX};
+use tidewater_host::{Entry, Log, LogCopies, LogError, LogReader, LogSeat, Quota, RECORD_BYTES_MAX};
 use tidewater_model::Position;
 use tidewater_model::format::Format;
 use zstd::bulk::{Compressor, Decompressor};
@@ -60,6 +60,10 @@ fn decompress(logged: &[u8]) -> Option<Bytes> {
 impl Log for CompressedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         self.log.append(if self.compresses { compress(payload) } else { payload }).await
+    }
+
+    async fn append_within(&self, payload: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        self.log.append_within(if self.compresses { compress(payload) } else { payload }, quota).await
     }
 
     async fn end_hint(&self) -> Result<Position, LogError> {

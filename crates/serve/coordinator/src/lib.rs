@@ -7,7 +7,6 @@
 
 mod anchors;
 mod backoff;
-mod bookings;
 mod bucket_moves;
 mod chunk_collector;
 mod diagnosis;

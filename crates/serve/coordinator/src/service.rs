@@ -22,7 +22,6 @@ use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
 use crate::anchors::AnchorWatch;
-use crate::bookings::Bookings;
 use crate::fitness::Fitness;
 use crate::limits::service::FOREIGN_STORE_MEMORY;
 use crate::settings::Policy;
@@ -50,7 +49,6 @@ pub(crate) struct CoordinatorState {
     anchors: AnchorWatch,
     is_collection_failing: AtomicBool,
     fitness: Mutex<Fitness>,
-    bookings: Mutex<Bookings>,
     /// Whether probes have found workers lost since the last decision.
     has_loss: Watched<bool>,
     /// Set while it follows the control log.
@@ -81,7 +79,6 @@ impl CoordinatorState {
             anchors,
             is_collection_failing: false.into(),
             fitness: Mutex::default(),
-            bookings: Mutex::default(),
             has_loss: Watched::default(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
@@ -346,9 +343,6 @@ impl Service for CoordinatorState {
                 ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
                 ToCoordinator::Listed { reply } => reply.with(self.listed.lock().clone()),
                 ToCoordinator::Zone { reply } => reply.with(self.zone.clone()),
-                ToCoordinator::Book { gateway, revision, bytes, reply } => {
-                    reply.with(self.bookings.lock().book(gateway, revision, bytes, self.host.runtime.now()))
-                }
                 ToCoordinator::Clock { reply } => {
                     let (unix_time, uptime) = (self.host.runtime.unix_time(), self.host.runtime.uptime());
                     reply.with(CoordinatorClock { machine: self.machine.clone(), unix_time, uptime })

@@ -251,10 +251,8 @@ pub const IMPORT_DRAIN_MAX: Duration = Duration::from_secs(5);
 pub const LAG_BYTES_MAX: u64 = 1 << 30;
 /// So many imported rows may wait in any cluster.
 pub const LAG_ROWS_MIN: u64 = 16_000_000;
-/// A gateway takes one part in so many of the workers' room before it looks what other gateways have taken.
-pub const TRUSTED_SHARES_OF_ROOM: u64 = 8;
-/// It looks sooner if a write would not fit beside one like it for each record that it has not read, and this many more.
-pub const UNSEEN_WRITES_ASSUMED: u64 = 128;
+/// A write is refused once others have taken its room so often, just as it was to be logged.
+pub const QUOTA_ATTEMPTS_MAX: usize = 8;
 /// Chunks wait in the store, and are best applied all at once.
 /// They are refused only once more rows are waiting than the graph has edges, and this many for each worker.
 pub const LAG_ROWS_PER_WORKER_MAX: u64 = 4_000_000;

@@ -65,8 +65,6 @@ requests! {
         Compare { read: Option<RecordId>, last_write: Option<Anchors> } -> Result<(), Doubt>;
         /// The coordinators that its own settings list.
         Listed -> std::collections::BTreeSet<tidewater_host::Address>;
-        /// A gateway says how much of each worker's memory it has given to unlogged writes, and hears the others' sum.
-        Book { gateway: u64, revision: u64, bytes: u64 } -> u64;
     }
 }
 

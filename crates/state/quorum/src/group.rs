@@ -250,7 +250,7 @@ impl Group {
             _ if own == 0 => None,
             _ if origin != 0 && origin != own => Some(Answer::Foreign),
             Request::Trim { before } => self.with(|node| node.trim(before)),
-            Request::Append { id, after, payload } => match self.with(|node| node.append(id, after, payload)) {
+            Request::Append(append) => match self.with(|node| node.append(append)) {
                 Some(answer) => answer.await.ok(),
                 None => None,
             },

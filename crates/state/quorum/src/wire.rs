@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use raft::prelude::{ConfState, Message, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Address, LogName};
+use tidewater_host::{Address, LogName, Quota};
 use tidewater_model::Position;
 use tidewater_model::format::{self, Format};
 use tidewater_model::hash::checksum;
@@ -14,7 +14,7 @@ use crate::rules::{Point, Standing};
 use crate::status::{Room, Status};
 
 pub const ENVELOPE: Format = Format { name: "message between voters", tag: *b"TWqm", version: 1 };
-pub const CALL: Format = Format { name: "request to a voter", tag: *b"TWqc", version: 1 };
+pub const CALL: Format = Format { name: "request to a voter", tag: *b"TWqc", version: 2 };
 pub const ANSWER: Format = Format { name: "voter's answer", tag: *b"TWqa", version: 1 };
 
 /// Whether a message or a request is for a [`Voter`](crate::Voter), which may share its address with other services.
@@ -200,19 +200,14 @@ pub struct Call {
 
 impl Call {
     pub fn encode(&self) -> Bytes {
-        encode(CALL, self, if let Request::Append { payload, .. } = &self.request { payload.len() } else { 0 })
+        encode(CALL, self, if let Request::Append(append) = &self.request { append.payload.len() } else { 0 })
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Status,
-    /// `after` was committed before this record was first sent, so any copy of it lies later.
-    Append {
-        id: RecordId,
-        after: Position,
-        payload: Bytes,
-    },
+    Append(Append),
     /// Waits a while if there is nothing to read.
     Read {
         after: Position,
@@ -225,6 +220,15 @@ pub enum Request {
         before: Position,
     },
     Vouch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub id: RecordId,
+    /// This was committed before the record was first sent, so any copy of it lies later.
+    pub after: Position,
+    pub quota: Option<Quota>,
+    pub payload: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -249,6 +253,8 @@ pub enum Answer {
     Damaged,
     /// This voter has another log than the caller's.
     Foreign,
+    /// The record is not within its quota.
+    OverQuota,
 }
 
 impl Answer {

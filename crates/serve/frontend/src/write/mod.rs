@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::LogCheck;
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Log, LogError, LogName, Semaphore, Store, StoreError};
+use tidewater_host::{Log, LogError, LogName, Quota, Semaphore, Store, StoreError};
 use tidewater_model::{BulkChunk, Position, Record, Time};
 use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::error::ControlError;
@@ -61,6 +61,13 @@ impl Writer {
         let pass = self.0.check.await_sound(CHECK_LIMIT).await?;
         let position = self.log().append(record.clone()).await?;
         self.0.check.note_write(pass, RecordId::new(position, &record)).map(|()| position)
+    }
+
+    /// The same, unless the log's leader finds that the record is [over its quota](Log::append_within).
+    pub async fn append_within(&self, record: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        self.0.check.await_sound(CHECK_LIMIT).await?;
+        let position = self.log().append_within(record.clone(), quota).await?;
+        Ok(position.inspect(|&position| self.0.check.note_write(RecordId::new(position, &record))))
     }
 
     /// The update log, for code that takes any log.

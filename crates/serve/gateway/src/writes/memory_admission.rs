@@ -3,20 +3,17 @@
 //! Whatever is logged must be applied, by this epoch and by every later one. So each write is charged the most that it
 //! can make a worker hold, until a superstep has it and the workers have reported what it really took.
 //!
-//! No gateway knows what the others have taken, but the log does. A gateway takes a share of the room on trust, and
-//! counts what is in the log before it takes more. A stream that leaves plenty of room therefore never reads the log.
-//! What other gateways are about to log, it learns from their [bookings](super::bookings).
+//! A gateway allows for what it knows of, and the log's leader [adds up the rest](Quota). Only if that might not fit does the
+//! gateway read the log, to charge those records more closely. A stream that leaves plenty of room therefore never does.
 //!
 //! A first import must be taken whole to be placed, and most of its rows repeat an edge. So it is charged for the graph
 //! that all waiting rows make together.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_cluster::control::Control;
-use tidewater_host::Log;
+use tidewater_host::{Log, Quota};
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Record};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{
@@ -25,9 +22,7 @@ use tidewater_protocol::memory::{
 };
 use tidewater_protocol::results::Summary;
 
-use super::bookings::{Booking, Bookings};
 use super::log_tail::LogTail;
-use crate::limits::{TRUSTED_SHARES_OF_ROOM, UNSEEN_WRITES_ASSUMED};
 use crate::refusal::Refusal;
 
 /// One gateway's account of the workers' memory.
@@ -35,7 +30,6 @@ use crate::refusal::Refusal;
 pub struct MemoryAdmission {
     ledger: Mutex<Ledger>,
     tail: tokio::sync::Mutex<LogTail>,
-    bookings: OnceLock<Bookings>,
 }
 
 /// What is known to be on its way to the workers.
@@ -48,8 +42,6 @@ struct Ledger {
     applied: Position,
     /// Up to here, other gateways' records are counted too.
     counted: Position,
-    /// The bytes of this gateway's writes that are being logged, or that are beyond `counted`.
-    on_trust: u64,
     /// Vertices that those records have been charged for, so that an import pays for each only once.
     vertices: GraphSketch,
     /// The edges of every waiting record that has a sketch, and of some that have been applied since.
@@ -70,21 +62,19 @@ pub struct Reservation<'a> {
     room: &'a MemoryAdmission,
     charge: Charge,
     sketch: Option<GraphSketch>,
-    booking: Option<Booking>,
+    pub quota: Quota,
 }
 
 impl MemoryAdmission {
     /// Sets room aside, if the workers of `summary` have it beside all that was logged after it. There is no
     /// reservation if the write takes nothing that is bounded. It has a `shape` if it is part of an import
     /// which the workers will place as a whole.
-    pub async fn reserve(
+    pub fn reserve(
         &self,
         demand: Demand,
         sketch: Option<GraphSketch>,
         shape: Option<GraphShape>,
         summary: &Summary,
-        log: &dyn Log,
-        sketch_key: u64,
     ) -> Result<Option<Reservation<'_>>, Refusal> {
         let workers = summary.workers.len() as u64;
         let demand = demand.with_programs_of(summary);
@@ -122,48 +112,24 @@ impl MemoryAdmission {
             );
             return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
         }
-        let is_trusted = {
-            let mut ledger = self.ledger.lock();
-            ledger.forget_until(summary.stamp.cutoff);
-            ledger.can_trust(ledger.charge(demand, sketch.as_ref(), summary), room.min(slot_room(&ledger)))
-        };
-        if !is_trusted {
-            self.count(log, summary, sketch_key).await?;
-        }
-
-        let mut reservation = {
-            let mut ledger = self.ledger.lock();
-            let charge = ledger.charge(demand, sketch.as_ref(), summary);
-            ensure_room_for_marks(demand, ledger.waiting.marks, summary, limit)?;
-            let bytes = ledger.bytes_with(charge, sketch.as_ref().zip(shape), summary);
-            if summary.limit_bytes().is_some() {
-                ensure_room(bytes, room)?;
-            }
-            if bytes > slot_room(&ledger) {
-                return Err(Refusal::busy(
-                    "this write and those that wait for a superstep may give one worker more vertices and mirrors than \
-                     it can number, whatever its memory_limit",
-                ));
-            }
-            ledger.waiting.add(charge);
-            ledger.on_trust += charge.bytes;
-            Reservation { room: self, charge, sketch, booking: None }
-        };
-        if let Some(bookings) = self.bookings.get().filter(|_| !is_trusted && summary.limit_bytes().is_some()) {
-            let (booking, booked_elsewhere) = bookings.book(reservation.charge.bytes).await;
-            reservation.booking = Some(booking);
-            // A write that is booked no longer may have been logged since the last look.
-            self.count(log, summary, sketch_key).await?;
-            let bytes =
-                self.ledger.lock().bytes_with(Charge::default(), reservation.sketch.as_ref().zip(shape), summary);
-            ensure_room(bytes + booked_elsewhere, room)?;
-        }
-        Ok(Some(reservation))
-    }
-
-    /// From now on, it books large writes with the coordinators of this control log.
-    pub fn connect(&self, control: &Control) {
-        self.bookings.get_or_init(|| Bookings::new(control));
+        let mut ledger = self.ledger.lock();
+        ledger.forget_until(summary.stamp.cutoff);
+        let charge = ledger.charge(demand, sketch.as_ref(), summary);
+        let spare_marks = spare_marks(demand, ledger.waiting.marks, summary, limit)?;
+        let bytes = ledger.bytes_with(charge, sketch.as_ref().zip(shape), summary);
+        let spare_bytes = if summary.limit_bytes().is_some() { spare_bytes(bytes, room)? } else { u64::MAX };
+        let spare_slots = slot_room(&ledger).checked_sub(bytes).ok_or_else(|| {
+            Refusal::busy(
+                "this write and those that wait for a superstep may give one worker more vertices and mirrors than it can \
+                 number, whatever its memory_limit",
+            )
+        })?;
+        // The records that a later superstep has are in neither these figures nor the ledger.
+        let counted = if ledger.applied > summary.stamp.cutoff { summary.stamp.cutoff } else { ledger.counted };
+        let quota =
+            Quota { cost: [charge.bytes, charge.marks], counted, slack: [spare_bytes.min(spare_slots), spare_marks] };
+        ledger.waiting.add(charge);
+        Ok(Some(Reservation { room: self, charge, sketch, quota }))
     }
 
     /// Drops what is known of the records up to a superstep's cutoff.
@@ -175,7 +141,7 @@ impl MemoryAdmission {
     }
 
     /// Reads the log to its end, and charges what other gateways have put there.
-    async fn count(&self, log: &dyn Log, summary: &Summary, sketch_key: u64) -> Result<(), Refusal> {
+    pub async fn count(&self, log: &dyn Log, summary: &Summary, sketch_key: u64) -> Result<(), Refusal> {
         let mut tail = self.tail.lock().await;
         let end = log.end_hint().await?;
         loop {
@@ -196,9 +162,9 @@ impl MemoryAdmission {
     }
 }
 
-fn ensure_room(bytes: u64, room: u64) -> Result<(), Refusal> {
+fn spare_bytes(bytes: u64, room: u64) -> Result<u64, Refusal> {
     if bytes <= room {
-        return Ok(());
+        return Ok(room - bytes);
     }
     Err(Refusal::busy(format!(
         "this write and those that wait for a superstep may take {} KiB of each worker, and the workers' memory has room \
@@ -208,12 +174,12 @@ fn ensure_room(bytes: u64, room: u64) -> Result<(), Refusal> {
     )))
 }
 
-/// Those marks that are `waiting` for a superstep are all taken to be this token's.
-fn ensure_room_for_marks(demand: Demand, waiting: u64, summary: &Summary, limit: u64) -> Result<(), Refusal> {
+/// How many more marks others may log first. Those that are `waiting` for a superstep are all taken to be this token's.
+fn spare_marks(demand: Demand, waiting: u64, summary: &Summary, limit: u64) -> Result<u64, Refusal> {
     let (new, marks) = (demand.weighed_marks, summary.marks() + waiting);
     let marks_max = marks_max(limit, summary.workers.len() as u64);
     if new == 0 {
-        return Ok(());
+        return Ok(u64::MAX);
     }
     let Some(left) = marks_max.checked_sub(marks + new) else {
         return Err(Refusal::busy(format!(
@@ -227,7 +193,9 @@ fn ensure_room_for_marks(demand: Demand, waiting: u64, summary: &Summary, limit:
             "this token would have set {held} of the budget of {marks_max} marks that memory_limit allows, and the last \
              of them are kept for other tokens; unflag some, add workers, or raise the limit"
         ))),
-        _ => Ok(()),
+        Some(held) if is_fair_share_of_marks(held + left / 2, left / 2) => Ok(left / 2),
+        Some(_) => Ok(0),
+        None => Ok(left),
     }
 }
 
@@ -264,21 +232,9 @@ impl Ledger {
         }
     }
 
-    fn can_trust(&self, charge: Charge, room: u64) -> bool {
-        let left = room.saturating_sub(self.waiting.bytes);
-        // However many gateways there are, the positions of this one's writes show how many records they have logged.
-        let uncounted = self.logged.last_key_value().map_or(0, |(last, _)| last.saturating_sub(self.counted));
-        (self.on_trust + charge.bytes) * TRUSTED_SHARES_OF_ROOM <= left
-            && (uncounted + UNSEEN_WRITES_ASSUMED).saturating_mul(charge.bytes) <= left
-    }
-
     fn forget_until(&mut self, cutoff: Position) {
         while let Some(entry) = self.logged.first_entry().filter(|entry| *entry.key() <= cutoff) {
-            let (position, charge) = entry.remove_entry();
-            self.waiting.remove(charge);
-            if position > self.counted {
-                self.on_trust -= charge.bytes;
-            }
+            self.waiting.remove(entry.remove());
         }
         self.counted = self.counted.max(cutoff);
         if cutoff > self.applied {
@@ -296,9 +252,7 @@ impl Ledger {
             return;
         }
         self.counted = position;
-        if let Some(own) = self.logged.get(&position) {
-            self.on_trust -= own.bytes;
-        } else {
+        if !self.logged.contains_key(&position) {
             self.keep(position, charge, sketch);
             self.waiting.add(charge);
         }
@@ -332,9 +286,7 @@ impl Reservation<'_> {
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        let mut ledger = self.room.ledger.lock();
-        ledger.waiting.remove(self.charge);
-        ledger.on_trust -= self.charge.bytes;
+        self.room.ledger.lock().waiting.remove(self.charge);
     }
 }
 
@@ -387,10 +339,27 @@ mod tests {
         log: &dyn Log,
     ) -> Result<(), Refusal> {
         let sketch = GraphSketch::of_record(record, KEY);
-        let reservation = room.reserve(Demand::of(record, 0), sketch, shape, summary, log, KEY).await?;
-        let position = log.append(record.encode()).await?;
-        reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
-        Ok(())
+        write_for(Demand::of(record, 0), sketch, shape, room, record, summary, log).await
+    }
+
+    async fn write_for(
+        demand: Demand,
+        sketch: Option<GraphSketch>,
+        shape: Option<GraphShape>,
+        room: &MemoryAdmission,
+        record: &Record,
+        summary: &Summary,
+        log: &dyn Log,
+    ) -> Result<(), Refusal> {
+        while let Some(reservation) = room.reserve(demand, sketch.clone(), shape, summary)? {
+            if let Some(position) = log.append_within(record.encode(), reservation.quota).await? {
+                reservation.logged_at(position);
+                return Ok(());
+            }
+            drop(reservation);
+            room.count(log, summary, KEY).await?;
+        }
+        Ok(log.append(record.encode()).await.map(drop)?)
     }
 
     #[tokio::test]
@@ -431,9 +400,7 @@ mod tests {
                 taken +=
                     u64::from(write(&rooms[number / writes_in_a_row % 40], &record, &summary, &*log).await.is_ok());
             }
-            // A gateway that has been idle learns of the others only from the position of its first write.
-            let first_writes = if writes_in_a_row > 1 { 40 } else { 0 };
-            assert!((fitting..=fitting + first_writes).contains(&taken), "{taken} were taken, and {fitting} fit");
+            assert_eq!(taken, fitting);
         }
     }
 
@@ -533,9 +500,7 @@ mod tests {
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = limit_mebibytes);
             summary.workers[1].share.mirrors = mirrors;
             let mut contacts = mirrors;
-            while let Ok(reservation) = room.reserve(demand, None, None, &summary, &*log, KEY).await {
-                let position = log.append(record.encode()).await.unwrap();
-                reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
+            while write_for(demand, None, None, &room, &record, &summary, &*log).await.is_ok() {
                 contacts += ROWS;
                 assert!(contacts < 1 << 27, "the hub's owner would crash");
             }
@@ -565,32 +530,28 @@ mod tests {
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(1 << 20));
             for (record, room) in records.iter().zip(rooms[..gateways].iter().cycle()) {
                 let (demand, sketch) = (Demand::of(record, 0).with_ends(&ends), GraphSketch::of_record(record, KEY));
-                let Ok(reservation) = room
-                    .reserve(demand, sketch, is_placed.then_some(GraphShape::Communities), &summary, &*log, KEY)
-                    .await
-                else {
+                let shape = is_placed.then_some(GraphShape::Communities);
+                if write_for(demand, sketch, shape, room, record, &summary, &*log).await.is_err() {
                     break;
-                };
-                reservation.unwrap().logged_at(log.append(record.encode()).await.unwrap());
+                }
                 taken += 1;
             }
             assert!((40..115).contains(&taken), "{gateways} gateways took {taken} chunks; placed: {is_placed}");
         }
     }
 
-    #[tokio::test]
-    async fn any_one_batch_is_taken_until_memory_is_full() {
-        let log = MemoryCluster::default().host().updates;
+    #[test]
+    fn any_one_batch_is_taken_until_memory_is_full() {
         let calls = Demand::of(&batch(Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 })), 0);
         let with_fields = calls.with_call_records(10_000);
         for demand in [calls, with_fields, with_fields.with_gaps(10_000), with_fields.with_gaps(20_000)] {
             for (workers, resident_mebibytes) in (1..=8).flat_map(|workers| (90..=102).map(move |it| (workers, it))) {
                 let (room, mut summary) = (MemoryAdmission::default(), summary(workers, resident_mebibytes, 0));
                 summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(128));
-                let first = room.reserve(demand, None, None, &summary, &*log, KEY).await;
+                let first = room.reserve(demand, None, None, &summary);
                 assert!(first.is_ok(), "{demand:?} on {workers} workers with {resident_mebibytes} MiB");
                 if (workers, resident_mebibytes) == (1, 102) {
-                    assert!(room.reserve(demand, None, None, &summary, &*log, KEY).await.is_err());
+                    assert!(room.reserve(demand, None, None, &summary).is_err());
                 }
             }
         }
@@ -617,8 +578,7 @@ mod tests {
             let calls = times.map(|time| Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
             let record = Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, calls));
             let demand = Demand::of(&record, 0).with_window(Some(700), &full);
-            let log = MemoryCluster::default().host().updates;
-            MemoryAdmission::default().reserve(demand, None, None, &full, &*log, KEY).await.is_ok()
+            MemoryAdmission::default().reserve(demand, None, None, &full).is_ok()
         };
         assert!(is_taken(850, [71, 71]).await && !is_taken(850, [70, 9000]).await);
         assert!(is_taken(950, [800, 800]).await && !is_taken(950, [799, 9000]).await);

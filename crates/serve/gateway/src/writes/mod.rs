@@ -5,7 +5,6 @@
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
-mod bookings;
 mod chunks;
 mod dating;
 mod declared;
@@ -55,7 +54,7 @@ pub use self::unsent_nodes::UnsentNodes;
 use crate::GatewayConfig;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
-use crate::limits::{Allowance, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::limits::{Allowance, ORDER_BYTES, QUOTA_ATTEMPTS_MAX, RECORD_OVERHEAD_BYTES};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
@@ -118,11 +117,19 @@ pub struct Admitted<'a> {
     writes: &'a Writes,
     kind: Kind,
     record: Bytes,
-    updates: u64,
-    reservation: Option<Reservation<'a>>,
+    room: Room<'a>,
     turn: Option<OwnedSemaphorePermit>,
     /// Whether its writer is to be told what has become of it. An order is not, since it must work while nothing else does.
     has_outcome: bool,
+}
+
+/// What a write needs of the workers' memory, and what has been set aside for it.
+#[derive(Default)]
+struct Room<'a> {
+    demand: Demand,
+    sketch: Option<GraphSketch>,
+    is_placed: bool,
+    reservation: Option<Reservation<'a>>,
 }
 
 /// A write that is durable, and has had its effect.
@@ -160,7 +167,7 @@ impl Admitted<'_> {
     pub async fn append_and_tally(mut self) -> Result<Logged, Refusal> {
         let (cluster, bytes, has_outcome) = (&self.writes.cluster, self.record.clone(), self.has_outcome);
         let _turn = self.turn.take();
-        let record = RecordId::new(self.append_and_count().await.map_err(Refusal::in_doubt)?, &bytes);
+        let record = RecordId::new(self.append_and_count().await?, &bytes);
         if !has_outcome {
             return Ok(Logged { record, tally: Tally::default() });
         }
@@ -169,12 +176,10 @@ impl Admitted<'_> {
     }
 
     async fn append_and_count(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation, .. } = self;
+        let Self { writes, kind, record, room, .. } = self;
+        let updates = room.demand.updates;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
-        let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
-        if let Some(reservation) = reservation {
-            reservation.logged_at(position);
-        }
+        let position = writes.append_in(room, record).await?;
         writes.timeline.acknowledged(position, updates, began);
         writes.admission().acknowledged(kind, position, updates, bytes as u64, Instant::now());
         writes.metrics.note_append(updates, began.elapsed());
@@ -242,7 +247,7 @@ impl Writes {
             intent.keep_off_feeds();
         }
         let is_placed = is_first_import && self.is_placing_imports();
-        let reservation = self.reserve_room(demand, sketch, is_placed).await?;
+        let room = self.reserve_room(demand, sketch, is_placed).await?;
         let urgency = if (demand.updates > 0 && demand.is_only_marks()) || reserved.is_reservation() {
             Urgency::Flags
         } else if is_of_import {
@@ -261,12 +266,9 @@ impl Writes {
         outcomes.await_current().await?;
         if let Some(claim) = self.owners.ensure(caller, &intent, &self.cluster, budgets).await? {
             let encoded = claim.encode();
-            let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
+            let room = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
             spend_allowance(caller, &encoded)?;
-            let position = self.cluster.writer(START_WAIT).await?.append(encoded).await?;
-            if let Some(reservation) = reservation {
-                reservation.logged_at(position);
-            }
+            let position = self.append_in(room, encoded).await?;
             owners::confirm(caller, &intent, &self.cluster, position, budgets).await?;
         }
         // A large import's rows lie within their own files' spans, and are too many to be read twice.
@@ -275,7 +277,7 @@ impl Writes {
         }
         spend_allowance(caller, &record)?;
         let record = if intent.may_meet_a_feed() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, turn, has_outcome: true })
+        Ok(Admitted { writes: self, kind, record, room, turn, has_outcome: true })
     }
 
     /// Keeps a write that a file's span makes void out of the log, unless the file takes that span meanwhile.
@@ -317,17 +319,9 @@ impl Writes {
     /// for just that. So the sender's allowance bounds it in place of the backlog, whatever its role.
     pub async fn admit_order(&self, caller: &Caller, record: &Record) -> Result<Admitted<'_>, Refusal> {
         let encoded = record.encode();
-        let reservation = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
+        let room = self.reserve_room(Demand::of(record, encoded.len()), None, false).await?;
         caller.account.spend(Allowance::UpdateLog, ORDER_BYTES)?;
-        Ok(Admitted {
-            writes: self,
-            kind: Kind::Import,
-            record: encoded,
-            updates: 0,
-            reservation,
-            turn: None,
-            has_outcome: false,
-        })
+        Ok(Admitted { writes: self, kind: Kind::Import, record: encoded, room, turn: None, has_outcome: false })
     }
 
     /// Logs the second record of an order that has been admitted. No budget may leave that half done.
@@ -345,17 +339,9 @@ impl Writes {
     }
 
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {
-        Admitted {
-            writes: self,
-            kind: Kind::Import,
-            record,
-            updates: 0,
-            reservation: None,
-            turn: None,
-            has_outcome: false,
-        }
-        .append()
-        .await
+        Admitted { writes: self, kind: Kind::Import, record, room: Room::default(), turn: None, has_outcome: false }
+            .append()
+            .await
     }
 
     /// Ends an import for the token that owns its sources.
@@ -438,8 +424,35 @@ impl Writes {
         reader.control().read(|state| latest.layout.epoch.places_imports(state, latest.value.edges()))
     }
 
-    /// When an insert is refused and no superstep is about to make room, this moves the window on in its stead.
+    /// Logs a record, if the log's leader finds that other gateways have left it its room.
+    async fn append_in<'a>(&'a self, mut room: Room<'a>, record: Bytes) -> Result<Position, Refusal> {
+        let (writer, in_doubt) = (self.cluster.writer(START_WAIT).await?, |error| Refusal::from(error).in_doubt());
+        for _ in 0..QUOTA_ATTEMPTS_MAX {
+            let Some(reservation) = room.reservation else { return writer.append(record).await.map_err(in_doubt) };
+            if let Some(position) = writer.append_within(record.clone(), reservation.quota).await.map_err(in_doubt)? {
+                reservation.logged_at(position);
+                return Ok(position);
+            }
+            drop(reservation);
+            if let Some((summary, _)) = self.cluster.memory() {
+                self.room.count(writer.log(), &summary, self.sketch_key().unwrap_or_default()).await?;
+            }
+            room = self.reserve_room(room.demand, room.sketch, room.is_placed).await?;
+        }
+        Err(Refusal::busy("other writes keep taking the last room in the workers' memory (memory_limit)"))
+    }
+
     async fn reserve_room(
+        &self,
+        demand: Demand,
+        sketch: Option<GraphSketch>,
+        is_placed: bool,
+    ) -> Result<Room<'_>, Refusal> {
+        Ok(Room { reservation: self.reserve(demand, sketch.clone(), is_placed).await?, demand, sketch, is_placed })
+    }
+
+    /// When an insert is refused and no superstep is about to make room, this moves the window on in its stead.
+    async fn reserve(
         &self,
         demand: Demand,
         sketch: Option<GraphSketch>,
@@ -449,15 +462,12 @@ impl Writes {
         if !is_limited && demand.inserts + demand.marks == 0 {
             return Ok(None);
         }
-        let sketch_key = self.sketch_key().unwrap_or_default();
         let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
         let demand = if summary.is_memory_full { demand.with_window(self.cluster.window(), &summary) } else { demand };
         let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
         } else {
-            self.room.connect(self.cluster.reader(START_WAIT).await?.control());
-            let shape = is_placed.then_some(self.import_shape);
-            self.room.reserve(demand, sketch, shape, &summary, self.cluster.update_log().await?, sketch_key).await
+            self.room.reserve(demand, sketch, is_placed.then_some(self.import_shape), &summary)
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
         if is_refused && (summary.is_memory_full || (is_limited && demand.inserts > 0 && !is_at_work)) {

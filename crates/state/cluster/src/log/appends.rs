@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader, LogSeat};
+use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Quota};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::{LogFault, PROBE_LIMIT, probe, trial};
 
@@ -68,6 +68,12 @@ struct ObservedLog {
 impl Log for ObservedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         let outcome = self.log.append(payload).await;
+        self.has_failed.store(outcome.is_err(), Ordering::Relaxed);
+        outcome
+    }
+
+    async fn append_within(&self, payload: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        let outcome = self.log.append_within(payload, quota).await;
         self.has_failed.store(outcome.is_err(), Ordering::Relaxed);
         outcome
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, LogSeat, RETRY_PAUSE, StoreError};
+use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, LogSeat, Quota, RETRY_PAUSE, StoreError};
 use tidewater_model::format::{Format, FormatError, take};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
@@ -83,6 +83,12 @@ struct WholeLog<P> {
 impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         Ok(self.host.updates.append(payload).await? + (self.prefix)().cutoff)
+    }
+
+    async fn append_within(&self, payload: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        let shift = (self.prefix)().cutoff;
+        let quota = Quota { counted: quota.counted.saturating_sub(shift), ..quota };
+        Ok(self.host.updates.append_within(payload, quota).await?.map(|position| position + shift))
     }
 
     async fn end_hint(&self) -> Result<Position, LogError> {

@@ -14,8 +14,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_host::{
-    Address, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Network, RECORD_BYTES_MAX, RETRY_PAUSE, Runtime,
-    race,
+    Address, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Network, Quota, RECORD_BYTES_MAX, RETRY_PAUSE,
+    Runtime, race,
 };
 use tidewater_model::Position;
 use tidewater_model::hash::{below, mix};
@@ -25,7 +25,7 @@ use self::voters::{STATUS_TIME, Voters, replaced};
 use crate::frame::RecordId;
 use crate::rules;
 use crate::status::Status;
-use crate::wire::{Answer, Request, cluster_tag};
+use crate::wire::{Answer, Append, Request, cluster_tag};
 
 /// After this long, a call fails.
 const CALL_TIME: Duration = Duration::from_secs(4);
@@ -99,7 +99,18 @@ impl Client {
         self.voters.runtime.within(CALL_TIME, work).await.unwrap_or_else(late)
     }
 
-    async fn send_until_committed(&self, payload: Bytes) -> Result<Position, LogError> {
+    async fn send(&self, payload: Bytes, quota: Option<Quota>) -> Result<Option<Position>, LogError> {
+        if payload.len() > RECORD_BYTES_MAX {
+            return Err(LogError::Untrustworthy(format!("a record of {} bytes is too long for it", payload.len())));
+        }
+        let waiting = Waiting { total: &self.waiting_bytes, bytes: payload.len() };
+        if waiting.total.fetch_add(waiting.bytes, Ordering::Relaxed) > WAITING_BYTES_MAX {
+            return Err(LogError::Unavailable("too much is waiting to be appended".into()));
+        }
+        self.in_time(self.send_until_committed(payload, quota)).await
+    }
+
+    async fn send_until_committed(&self, payload: Bytes, quota: Option<Quota>) -> Result<Option<Position>, LogError> {
         let Self { voters, writer, .. } = self;
         let id = RecordId { writer: *writer, number: self.appends.fetch_add(1, Ordering::Relaxed) };
         let answered = self.answered.listen();
@@ -110,11 +121,13 @@ impl Client {
         let _under_way = UnderWay(self);
         // Set once a copy may be in the log.
         let mut sent_after = None;
+        let mut last_term = 0;
         loop {
             let (leader, committed) = voters.leader().await?;
             let after = sent_after.unwrap_or(committed);
-            let call =
-                async { Some(voters.call(leader.seat, Request::Append { id, after, payload: payload.clone() }).await) };
+            last_term = leader.term.max(last_term);
+            let request = Request::Append(Append { id, after, quota, payload: payload.clone() });
+            let call = async { Some(voters.call(leader.seat, request).await) };
             let give_up = async {
                 voters.runtime.sleep(SUSPICION_TIME).await;
                 voters.runtime.within(RESEND_TIME, voters.succession(leader)).await;
@@ -127,8 +140,10 @@ impl Client {
             match answer {
                 Some(Answer::Appended(position)) => {
                     voters.note_committed(leader, position);
-                    return Ok(position);
+                    return Ok(Some(position));
                 }
+                // No earlier leader can commit a copy any more, and this one and later ones would refuse it too.
+                Some(Answer::OverQuota) if quota.is_some() && leader.term == last_term => return Ok(None),
                 Some(Answer::Refused(reason)) => return Err(LogError::Unavailable(reason)),
                 Some(Answer::Forgotten) if sent_after.is_some() => {
                     return Err(LogError::Unavailable("its new leader cannot tell whether it has the record".into()));
@@ -215,14 +230,11 @@ impl Drop for UnderWay<'_> {
 #[async_trait]
 impl Log for Client {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
-        if payload.len() > RECORD_BYTES_MAX {
-            return Err(LogError::Untrustworthy(format!("a record of {} bytes is too long for it", payload.len())));
-        }
-        let waiting = Waiting { total: &self.waiting_bytes, bytes: payload.len() };
-        if waiting.total.fetch_add(waiting.bytes, Ordering::Relaxed) > WAITING_BYTES_MAX {
-            return Err(LogError::Unavailable("too much is waiting to be appended".into()));
-        }
-        self.in_time(self.send_until_committed(payload)).await
+        Ok(self.send(payload, None).await?.expect("it has no quota to pass"))
+    }
+
+    async fn append_within(&self, payload: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
+        self.send(payload, Some(quota)).await
     }
 
     async fn end_hint(&self) -> Result<Position, LogError> {

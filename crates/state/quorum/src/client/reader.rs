@@ -102,7 +102,12 @@ async fn fetch(voters: Arc<Voters>, mut source: Source, spares_leader: bool, aft
 }
 
 /// The first answer with records, or that says that there are none yet. Otherwise, what the voters said instead.
-async fn ask_around(voters: &Voters, first: Source, spared: Option<usize>, after: Position) -> Result<(Source, Vec<Frame>), Vec<Answer>> {
+async fn ask_around(
+    voters: &Voters,
+    first: Source,
+    spared: Option<usize>,
+    after: Position,
+) -> Result<(Source, Vec<Frame>), Vec<Answer>> {
     let mut seats = Vec::from_iter((0..voters.seats).map(|turn| (first.seat + turn) % voters.seats));
     seats.sort_by_key(|seat| Some(*seat) == spared);
     let mut unasked = seats.into_iter();

@@ -3,18 +3,17 @@
 //! It takes records in rounds. Those that come while one round is on its way to the disks wait for its commit, and then go
 //! together. So a leader's packets and syncs depend on the round trip, and not on how many writers it has.
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_host::RECORD_BYTES_MAX;
 use tidewater_model::Position;
 
 use super::{HEARTBEAT_TICKS, MESSAGE_BYTES, Node, UNSETTLED_BYTES_MAX};
 use crate::config::{NO_ROOM, Proposal};
-use crate::frame::{Frame, RecordId};
+use crate::frame::Frame;
 use crate::rules::{PATIENCE_TICKS, Point, Standing, Weight, majority};
 use crate::status::Room;
 use crate::store::log_name;
-use crate::wire::{Answer, raft_id};
+use crate::wire::{Answer, Append, raft_id};
 
 /// What a record that waits costs beyond its bytes.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
@@ -22,7 +21,7 @@ const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// The records that wait for the next round.
 #[derive(Default)]
 pub(super) struct Gathered {
-    records: Vec<(RecordId, Position, Bytes, oneshot::Sender<Answer>)>,
+    records: Vec<(Append, oneshot::Sender<Answer>)>,
     bytes: u64,
 }
 
@@ -38,10 +37,10 @@ impl Node {
     }
 
     /// The answer comes once the record is committed. It is cancelled if this voter stops leading first.
-    pub fn append(&mut self, id: RecordId, after: Position, payload: Bytes) -> oneshot::Receiver<Answer> {
+    pub fn append(&mut self, append: Append) -> oneshot::Receiver<Answer> {
         let (writer, answer) = oneshot::channel();
-        self.gathered.bytes += payload.len() as u64 + RECORD_OVERHEAD_BYTES;
-        self.gathered.records.push((id, after, payload, writer));
+        self.gathered.bytes += append.payload.len() as u64 + RECORD_OVERHEAD_BYTES;
+        self.gathered.records.push((append, writer));
         self.begin_round_if_due();
         answer
     }
@@ -55,8 +54,8 @@ impl Node {
     }
 
     fn begin_round(&mut self) {
-        for (id, after, payload, writer) in std::mem::take(&mut self.gathered).records {
-            match self.place(id, after, &payload) {
+        for (append, writer) in std::mem::take(&mut self.gathered).records {
+            match self.place(append) {
                 Ok(position) => self.writers.entry(position).or_default().push(writer),
                 Err(refusal) => drop(writer.send(refusal)),
             }
@@ -64,7 +63,7 @@ impl Node {
         self.answer_writers();
     }
 
-    fn place(&mut self, id: RecordId, after: Position, payload: &[u8]) -> Result<Position, Answer> {
+    fn place(&mut self, Append { id, after, quota, payload }: Append) -> Result<Position, Answer> {
         if !self.is_in_office() {
             return Err(Answer::Elsewhere);
         }
@@ -84,9 +83,12 @@ impl Node {
             return Err(Answer::Busy);
         }
         let (at, is_short_of_room) = (self.next_point(), self.is_short_of_room());
-        let proposal = Proposal { log: self.log, position: at.index, payload, is_short_of_room };
+        let proposal = Proposal { log: self.log, position: at.index, payload: &payload, is_short_of_room };
         (self.config.admit)(&proposal).map_err(Answer::Refused)?;
-        self.propose(&Frame::record(at, id, payload));
+        if quota.is_some_and(|quota| !self.spending.take(quota, at.index)) {
+            return Err(Answer::OverQuota);
+        }
+        self.propose(&Frame::record(at, id, &payload));
         Ok(at.index)
     }
 

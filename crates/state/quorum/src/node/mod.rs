@@ -17,7 +17,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use raft::prelude::{Message, MessageType};
 use raft::{Raft, StateRole};
-use tidewater_host::{Address, LogName};
+use tidewater_host::{Address, LogName, Spending};
 use tidewater_model::Position;
 
 use self::gate::Tally;
@@ -58,6 +58,8 @@ pub struct Node {
     tally: Tally,
     timer: ElectionTimer,
     repeats: Repeats,
+    /// In its present term, if it leads.
+    spending: Spending,
     /// The last term that is known to have had a leader since the start.
     led_term: Option<u64>,
     first_term: u64,
@@ -114,6 +116,7 @@ impl Node {
             tally: Tally::new(first_term, StateRole::Follower, seats, 0),
             timer: ElectionTimer::new(start, config.seat),
             repeats,
+            spending: Spending::default(),
             led_term: None,
             first_term,
             outdone_at: 0,
@@ -356,6 +359,7 @@ impl Node {
             self.led_term = Some(term);
         }
         self.tally = Tally::new(term, role, self.peers.len(), self.store().last());
+        self.spending = Spending::after(self.tally.opening);
         // Their records may yet be committed. They send them again, and the next leader knows.
         self.writers.clear();
         self.gathered = Gathered::default();

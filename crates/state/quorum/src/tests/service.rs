@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use tidewater_host::{Disk, Log, LogError, LogName, RECORD_BYTES_MAX, Service};
+use tidewater_host::{Disk, Log, LogError, LogName, Quota, RECORD_BYTES_MAX, Service};
 
 use super::cluster::{CLIENTS, Cluster, LOG, MARGIN_BYTES, ms};
 use crate::rules::Point;
 use crate::wire::{ANSWER, Answer, Body, Envelope, Kind};
-use crate::{SeatWriter, Seating};
+use crate::{Client, SeatWriter, Seating};
 
 #[test]
 fn any_number_of_seats_keeps_records_of_any_size_across_a_power_cut() {
@@ -64,6 +64,45 @@ fn a_record_whose_answer_was_lost_with_its_leader_is_not_appended_again() {
     cluster.kill(0);
     assert_eq!(cluster.finish(appended), Ok(before + 1));
     assert_eq!(cluster.committed.values().filter(|frame| frame.to_record().payload == "once").count(), 1);
+}
+
+/// Each writer counts the log when it is turned away, and stops once it finds the room used up.
+#[test]
+fn writers_that_share_some_room_take_exactly_that_through_changes_of_leader() {
+    const ROOM: usize = 150;
+    async fn keep_taking(client: Client) {
+        let (mut counted, mut taken) = (0, 0);
+        let mut reader = client.read_after(0);
+        while taken < ROOM {
+            let quota = Quota { cost: [0, 1], counted, slack: [0, (ROOM - taken - 1) as u64] };
+            if client.append_within("takes one".into(), quota).await == Ok(None) {
+                let end = client.end_hint().await.unwrap_or(0);
+                while counted < end {
+                    let entry = reader.next().await.unwrap();
+                    (counted, taken) = (entry.position, taken + usize::from(entry.payload == "takes one"));
+                }
+            }
+        }
+    }
+    for seed in 0..10 {
+        let mut cluster = Cluster::stopped(5, seed).started();
+        let taken =
+            |cluster: &Cluster| cluster.committed.values().filter(|it| it.to_record().payload == "takes one").count();
+        let writing = cluster.spawn(join_all((0..8).map(|_| keep_taking(cluster.new_client(LOG)))));
+        for share in [ROOM / 4, ROOM / 2, ROOM - 20] {
+            cluster.until(|cluster| taken(cluster) >= share && cluster.leader().is_some());
+            let leader = cluster.leader().unwrap();
+            if seed % 2 == 0 {
+                cluster.reboot(leader)
+            } else {
+                cluster.pause(leader, ms(400))
+            }
+            cluster.run(ms(10));
+        }
+        cluster.finish(writing);
+        cluster.settle();
+        assert_eq!(taken(&cluster), ROOM, "seed {seed}");
+    }
 }
 
 #[test]
