@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use fastrand::Rng;
-use futures::future::join5;
+use futures::future::{join, join5};
 use parking_lot::Mutex;
 use tidewater_host::{Disk, DiskError, LogName, Network, RETRY_PAUSE, Runtime, race};
 use tidewater_model::Position;
@@ -27,6 +27,8 @@ use crate::wire::{Answer, Call, Request};
 pub const POLL_TIME: Duration = Duration::from_secs(1);
 const READ_BYTES: u64 = 1 << 20;
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+/// From the beginning of one round of several updates to the next, at least.
+const REST_TIME: Duration = Duration::from_millis(1);
 const ABSENCE_TICKS: u32 = 2 * PATIENCE_TICKS as u32;
 const ROOM_TICKS: u32 = 10;
 
@@ -47,6 +49,7 @@ pub struct Group {
     has_trimmed: Event,
     wants_frames: Event,
     has_records: Event,
+    is_resting: Event,
 }
 
 impl Group {
@@ -72,6 +75,7 @@ impl Group {
             has_trimmed: Event::new(),
             wants_frames: Event::new(),
             has_records: Event::new(),
+            is_resting: Event::new(),
         }
     }
 
@@ -87,6 +91,7 @@ impl Group {
             (&self.has_trimmed, node.store().has_trimmed()),
             (&self.wants_frames, node.store().wanted().get().is_some()),
             (&self.has_records, node.committed() > committed),
+            (&self.is_resting, node.is_resting()),
         ];
         drop(guard);
         news.into_iter().filter(|(_, is_due)| *is_due).for_each(|(event, _)| _ = event.notify(usize::MAX));
@@ -139,7 +144,7 @@ impl Group {
         }
 
         let rest = async {
-            join5(self.send(), self.watch_room(), self.recall_for_followers(), self.scrub(), self.mend()).await;
+            join5(join(self.send(), self.time_rests()), self.watch_room(), self.recall_for_followers(), self.scrub(), self.mend()).await;
             unreachable!("none of them ends")
         };
         // Messages go first, so that the followers' syncs begin no later than the leader's.
@@ -164,6 +169,14 @@ impl Group {
             let messages =
                 self.until(&self.has_messages, |node| node.has_messages().then(|| node.take_messages())).await;
             messages.iter().for_each(|(to, envelope)| self.network.send(to, envelope.encode()));
+        }
+    }
+
+    async fn time_rests(&self) {
+        loop {
+            self.until(&self.is_resting, |node| node.is_resting().then_some(())).await;
+            self.runtime.sleep(REST_TIME).await;
+            self.with(Node::end_rest);
         }
     }
 

@@ -1,10 +1,11 @@
 //! What only the leader does: it takes records, gives out markers, and knows when to step aside.
 //!
 //! It takes records in rounds. Those that come while one round is on its way to the disks wait for its commit, and then go
-//! together. So a leader's packets and syncs depend on the round trip, and not on how many writers it has.
+//! together. So a leader's packets and syncs depend on the round trip, and not on how many writers it has. Where that is
+//! very short, a round of several updates is followed by a rest, or the rounds would take all the voters' processors.
 
 use futures::channel::oneshot;
-use tidewater_host::RECORD_BYTES_MAX;
+use tidewater_host::{LogName, RECORD_BYTES_MAX};
 use tidewater_model::Position;
 
 use super::{HEARTBEAT_TICKS, MESSAGE_BYTES, Node, UNSETTLED_BYTES_MAX};
@@ -23,6 +24,7 @@ const RECORD_OVERHEAD_BYTES: u64 = 128;
 pub(super) struct Gathered {
     records: Vec<(Append, oneshot::Sender<Answer>)>,
     bytes: u64,
+    is_resting: bool,
 }
 
 impl Node {
@@ -47,14 +49,26 @@ impl Node {
 
     /// Records join a round until it has been sent. A full message has nothing to gain by waiting.
     pub(super) fn begin_round_if_due(&mut self) {
-        let is_open = self.committed() == self.store().last() || self.has_news_for_followers;
+        let is_idle = self.committed() == self.store().last() && !self.gathered.is_resting;
+        let is_open = is_idle || self.has_news_for_followers;
         if is_open || !self.is_in_office() || self.gathered.bytes >= MESSAGE_BYTES {
             self.begin_round();
         }
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.gathered.is_resting
+    }
+
+    pub fn end_rest(&mut self) {
+        self.gathered.is_resting = false;
+        self.begin_round_if_due();
+    }
+
     fn begin_round(&mut self) {
-        for (append, writer) in std::mem::take(&mut self.gathered).records {
+        self.gathered.bytes = 0;
+        self.gathered.is_resting |= self.log == LogName::Updates && self.gathered.records.len() > 1;
+        for (append, writer) in std::mem::take(&mut self.gathered.records) {
             match self.place(append) {
                 Ok(position) => self.writers.entry(position).or_default().push(writer),
                 Err(refusal) => drop(writer.send(refusal)),

@@ -1,6 +1,7 @@
 //! What a client is promised, and what voters do with input that no voter or client would send.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -52,6 +53,46 @@ fn appends_that_come_together_share_a_sync() {
     let appends = cluster.ask(|client| async move { join_all((0..500).map(|_| client.append("one".into()))).await });
     assert!(appends.iter().all(Result::is_ok));
     assert!(cluster.disk(1).syncs - syncs < 20);
+}
+
+#[test]
+fn a_leaders_messages_and_syncs_do_not_grow_with_its_writers() {
+    let mut cluster = Cluster::stopped(5, 1);
+    cluster.machines.iter_mut().for_each(|machine| machine.config.segment_bytes = 1 << 20);
+    let mut cluster = cluster.started();
+    let (leader, messages) = (cluster.leader().unwrap(), Arc::new(AtomicU64::new(0)));
+    let (counted, syncs) = (messages.clone(), cluster.disk(leader).syncs);
+    cluster.filter(move |envelope| {
+        counted.fetch_add(u64::from(envelope.to_seat == leader || envelope.from.seat == leader), Ordering::Relaxed);
+        true
+    });
+    // Ten thousand in a second, each from a writer that has no other on its way.
+    let clients = Vec::from_iter((0..200).map(|_| Arc::new(cluster.new_client(LOG))));
+    let appends = Vec::from_iter((0..10_000).map(|number| {
+        let (client, due) = (clients[number % clients.len()].clone(), cluster.world.sleep(ms(number as u64) / 10));
+        cluster.spawn(due.then(async move |()| client.append("one".into()).await))
+    }));
+    appends.into_iter().for_each(|append| _ = cluster.finish(append).unwrap());
+    let (messages, syncs) = (messages.load(Ordering::Relaxed), cluster.disk(leader).syncs - syncs);
+    assert!(messages < 8_000 && syncs < 1_000, "{messages} messages and {syncs} syncs");
+}
+
+#[test]
+fn readers_of_updates_leave_the_leader_alone_while_followers_answer() {
+    let mut cluster = Cluster::new(5);
+    let leader = cluster.leader().unwrap();
+    let clients = Vec::from_iter((0..20).map(|_| Arc::new(cluster.new_client(LOG))));
+    let end = cluster.fill(3);
+    for client in clients {
+        let probing = client.clone();
+        cluster.finish(cluster.spawn(async move { probing.end_hint().await })).unwrap();
+        // A reader that asked the leader would have to wait for its second choice.
+        cluster.world.links.lock().cuts = [(CLIENTS, leader)].into();
+        let began = cluster.world.now();
+        cluster.read(&client, 0, end).unwrap();
+        assert!(cluster.world.now() < began + ms(15));
+        cluster.heal();
+    }
 }
 
 #[test]
