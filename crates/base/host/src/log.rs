@@ -114,17 +114,6 @@ pub struct LogCopies {
     pub zones: Vec<Option<String>>,
     /// How many an append needs.
     pub required: usize,
-    /// `None` if the log cannot tell.
-    pub controllers: Option<LogControllers>,
-}
-
-/// The nodes at work that decide who leads a log. Without enough of them, the loss of any copy stops it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LogControllers {
-    /// The zone of each.
-    pub zones: Vec<String>,
-    /// How many a decision needs.
-    pub required: usize,
 }
 
 /// A place in a log. It sees only durable records.

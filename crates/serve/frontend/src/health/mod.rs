@@ -319,8 +319,7 @@ impl Prober {
         let control = self.reader.control();
         control.until_claimed(|state| state.members().any(|member| member.zone.is_some()).then_some(())).await;
         loop {
-            let has_seats = self.seats.lock().is_some();
-            let layout = ZoneLayout::probe(control, has_seats).await;
+            let layout = ZoneLayout::probe(control).await;
             *self.zone_losses.lock() = layout.losses();
             self.host.runtime.sleep(ZONE_PROBE_PAUSE).await;
         }

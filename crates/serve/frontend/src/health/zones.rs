@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_cluster::control::Control;
-use tidewater_host::{LogControllers, LogCopies};
+use tidewater_host::LogCopies;
 
 use super::PROBE_LIMIT;
 
@@ -29,8 +29,6 @@ pub enum ZoneHarm {
     LosesWrites,
     #[error("writes would stop, as too few copies of the logs are in sync elsewhere")]
     StopsLogs,
-    #[error("writes would stop, as too few of Kafka's controllers answer elsewhere")]
-    StopsControllers,
     #[error("results would stand still until a recovery, as no replica is in step wholly elsewhere")]
     StopsResults,
 }
@@ -40,18 +38,16 @@ pub enum ZoneHarm {
 pub(super) struct ZoneLayout {
     /// Of each log that can tell.
     logs: Vec<LogCopies>,
-    /// Whether the coordinators keep the logs, so that there are no controllers.
-    has_seats: bool,
     /// Of the workers of each replica that is in step and serves readers.
     replicas: Vec<BTreeSet<Zone>>,
 }
 
 impl ZoneLayout {
-    pub(super) async fn probe(control: &Control, has_seats: bool) -> Self {
+    pub(super) async fn probe(control: &Control) -> Self {
         let host = control.host();
         let mut logs = Vec::new();
         for log in [&host.updates, &host.control] {
-            let unknown = || LogCopies { zones: vec![None], required: 1, controllers: None };
+            let unknown = || LogCopies { zones: vec![None], required: 1 };
             logs.push(host.runtime.within(PROBE_LIMIT, log.copies()).await.flatten().unwrap_or_else(unknown));
         }
         let replicas = control.read(|state| {
@@ -60,32 +56,21 @@ impl ZoneLayout {
                 .filter(|epoch| !state.replica(epoch.replica).is_shadow() && state.is_in_step(epoch.replica));
             serving.map(|epoch| epoch.members.iter().map(|member| member.zone.clone()).collect()).collect()
         });
-        Self { logs, has_seats, replicas }
+        Self { logs, replicas }
     }
 
     pub(super) fn losses(&self) -> Vec<ZoneLoss> {
         let of_logs = self.logs.iter().flat_map(|log| &log.zones);
-        let others = of_logs.chain(self.replicas.iter().flatten()).cloned();
-        let zones = BTreeSet::from_iter(self.controllers().flat_map(|it| it.zones.clone()).map(Some).chain(others));
-        let mut unjudged = vec!["gateways", "the store"];
-        if !self.has_seats && self.logs.iter().any(|log| log.required > 1 && log.controllers.is_none()) {
-            unjudged.push("Kafka's controllers");
-        }
-        zones.into_iter().map(|zone| ZoneLoss { harms: self.harms(&zone), zone, unjudged: unjudged.clone() }).collect()
-    }
-
-    fn controllers(&self) -> impl Iterator<Item = &LogControllers> {
-        self.logs.iter().flat_map(|log| &log.controllers)
+        let zones = BTreeSet::from_iter(of_logs.chain(self.replicas.iter().flatten()).cloned());
+        let loss = |zone| ZoneLoss { harms: self.harms(&zone), zone, unjudged: vec!["gateways", "the store"] };
+        zones.into_iter().map(loss).collect()
     }
 
     fn harms(&self, lost: &Zone) -> Vec<ZoneHarm> {
         let left = |zones: &[Zone]| zones.iter().filter(|zone| *zone != lost).count();
-        let are_too_few =
-            |it: &LogControllers| it.zones.iter().filter(|&zone| Some(zone) != lost.as_ref()).count() < it.required;
         let harms = [
             (ZoneHarm::LosesWrites, self.logs.iter().any(|log| log.zones.len() - left(&log.zones) >= log.required)),
             (ZoneHarm::StopsLogs, self.logs.iter().any(|log| left(&log.zones) < log.required)),
-            (ZoneHarm::StopsControllers, self.controllers().any(are_too_few)),
             (ZoneHarm::StopsResults, self.replicas.iter().all(|zones| zones.contains(lost))),
         ];
         harms.into_iter().filter_map(|(harm, follows)| follows.then_some(harm)).collect()
@@ -105,22 +90,8 @@ mod tests {
     fn layout(copies: &str, replicas: &[&str]) -> ZoneLayout {
         let zones = |letters: &str| Vec::from_iter(letters.chars().map(|letter| Some(letter.to_string())));
         ZoneLayout {
-            logs: vec![LogCopies { zones: zones(copies), required: 3, controllers: None }],
-            has_seats: false,
+            logs: vec![LogCopies { zones: zones(copies), required: 3 }],
             replicas: replicas.iter().map(|letters| BTreeSet::from_iter(zones(letters))).collect(),
-        }
-    }
-
-    #[test]
-    fn controllers_are_judged_if_their_zones_are_known_and_said_not_to_be_otherwise() {
-        let mut layout = layout("aabbc", &["a", "b"]);
-        assert!(layout.losses().iter().all(|loss| loss.unjudged.contains(&"Kafka's controllers")));
-        for (at_work, critical) in [("abc", ""), ("ab", "ab"), ("aab", "a"), ("add", "d"), ("", "abc")] {
-            let zones = at_work.chars().map(String::from).collect();
-            layout.logs[0].controllers = Some(LogControllers { zones, required: 2 });
-            assert!(layout.losses().iter().all(|loss| loss.unjudged == ["gateways", "the store"]));
-            let harmful = layout.losses().into_iter().filter(|loss| loss.harms == [StopsControllers]);
-            assert_eq!(String::from_iter(harmful.filter_map(|loss| loss.zone)), critical, "{at_work}");
         }
     }
 

@@ -9,13 +9,15 @@ use tidewater_protocol::results::{Layout, ProgramSet};
 /// The columns that a program has while it is on. `None` if it cannot be made.
 pub type DescribeProgram = dyn Fn(&ProgramSpec) -> Option<Schema> + Send + Sync;
 
+type Described = (ProgramSpec, Option<Schema>);
+
 /// Finds the first program of some kind, so that the answer is the same whichever are switched off.
 ///
 /// A layout has no columns for a program that is off, since workers run none of its code. So it is described here, once.
 #[derive(Clone)]
 pub struct DefaultProgram {
     describe: Arc<DescribeProgram>,
-    described: Arc<RwLock<Vec<(ProgramSpec, Option<Schema>)>>>,
+    described: Arc<RwLock<Vec<Described>>>,
 }
 
 impl DefaultProgram {

@@ -282,7 +282,7 @@ impl Log for Client {
     async fn copies(&self) -> Option<LogCopies> {
         let in_sync = self.leaders_status().await.ok()?.peers.into_iter().filter(|seat| seat.is_in_sync);
         let zones = in_sync.map(|seat| seat.zone).collect();
-        Some(LogCopies { zones, required: rules::majority(self.voters.seats), controllers: None })
+        Some(LogCopies { zones, required: rules::majority(self.voters.seats) })
     }
 
     async fn is_filling(&self) -> bool {
