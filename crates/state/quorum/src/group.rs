@@ -144,7 +144,14 @@ impl Group {
         }
 
         let rest = async {
-            join5(join(self.send(), self.time_rests()), self.watch_room(), self.recall_for_followers(), self.scrub(), self.mend()).await;
+            join5(
+                join(self.send(), self.time_rests()),
+                self.watch_room(),
+                self.recall_for_followers(),
+                self.scrub(),
+                self.mend(),
+            )
+            .await;
             unreachable!("none of them ends")
         };
         // Messages go first, so that the followers' syncs begin no later than the leader's.
