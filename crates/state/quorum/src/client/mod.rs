@@ -243,9 +243,15 @@ impl Log for Client {
 
     /// It appends `filler` only while the leader is changing, or too few voters are sure.
     async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
-        match self.voters.runtime.within(SUSPICION_TIME, self.confirmed_end()).await.flatten() {
-            Some(end) => Ok(end),
-            None => self.append(filler).await,
+        // An attempt may be waiting for a leader that has been replaced since, or the voters may only be slow.
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(self.confirmed_end());
+            match self.voters.runtime.within(SUSPICION_TIME, attempts.next()).await.flatten() {
+                Some(Some(end)) => return Ok(end),
+                Some(None) => return self.append(filler).await,
+                None => {}
+            }
         }
     }
 

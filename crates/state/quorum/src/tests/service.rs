@@ -78,6 +78,23 @@ fn a_leaders_messages_and_syncs_do_not_grow_with_its_writers() {
 }
 
 #[test]
+fn the_end_is_proven_without_an_append_by_voters_that_are_slow_or_have_replaced_a_frozen_leader() {
+    for is_frozen in [false, true] {
+        let mut cluster = Cluster::new(5);
+        let before = cluster.append("before");
+        match is_frozen {
+            true => cluster.pause(cluster.leader().unwrap(), ms(2000)),
+            false => (0..5).for_each(|machine| cluster.pause(machine, ms(90))),
+        }
+        let began = cluster.world.now();
+        assert!(cluster.ask(|client| async move { client.proven_end("filler".into()).await }).unwrap() >= before);
+        assert!(cluster.world.now() < began + ms(400));
+        cluster.settle();
+        assert!(cluster.committed.values().all(|frame| frame.to_record().payload != "filler"));
+    }
+}
+
+#[test]
 fn readers_of_updates_leave_the_leader_alone_while_followers_answer() {
     let mut cluster = Cluster::new(5);
     let leader = cluster.leader().unwrap();
