@@ -15,8 +15,8 @@ use futures::future::BoxFuture;
 use tidewater_model::Position;
 
 use crate::{
-    Address, Entry, Host, Log, LogError, LogReader, Network, Quota, Runtime, Service, Spending,
-    Store, StoreError, Unreachable,
+    Address, Entry, Host, Log, LogError, LogReader, Network, Quota, Runtime, Service, Spending, Store, StoreError,
+    Unreachable,
 };
 
 /// A cluster's logs, store, network and clock, on one thread. Time passes only while every task is waiting.

@@ -27,9 +27,11 @@ async fn writes_are_refused_while_supersteps_lag_and_taken_again_after() {
     }
     // Only on a very slow machine does the limit on the backlog's age come before the one on its size.
     assert!(taken == 16 || began.elapsed() > Duration::from_secs(30), "only {taken} chunks were taken");
-    let refused = post_rows(&cluster, "a,1,flag,1,,,").await;
+    let refused = post_rows(&cluster, "a,1,expire,1,2,,").await;
     refused.assert_refused(429, "behind");
     assert_eq!(refused.number("retry-after"), 1);
+    let ids = client.reserve(1).await.unwrap();
+    client.write(&Batch::numbered(ids.source, ids.first_seq, [Change::Flag(7)])).await.unwrap();
     cluster.node("worker-0").thaw();
     client.with_patience(PATIENCE).write(&Batch::default()).await.unwrap();
 }

@@ -65,9 +65,9 @@ impl Writer {
 
     /// The same, unless the log's leader finds that the record is [over its quota](Log::append_within).
     pub async fn append_within(&self, record: Bytes, quota: Quota) -> Result<Option<Position>, LogError> {
-        self.0.check.await_sound(CHECK_LIMIT).await?;
-        let position = self.log().append_within(record.clone(), quota).await?;
-        Ok(position.inspect(|&position| self.0.check.note_write(RecordId::new(position, &record))))
+        let pass = self.0.check.await_sound(CHECK_LIMIT).await?;
+        let Some(position) = self.log().append_within(record.clone(), quota).await? else { return Ok(None) };
+        self.0.check.note_write(pass, RecordId::new(position, &record)).map(|()| Some(position))
     }
 
     /// The update log, for code that takes any log.
