@@ -1,7 +1,7 @@
 //! When each stage of `cargo xtask test` runs, and on which cores. journal/ci-time.md has the figures.
 //!
-//! The tests are built on all cores. Those that have time limits then get most of the cores to themselves. All else runs
-//! on the rest, where the simulator takes only what the other stages leave. A small machine runs one stage at a time.
+//! The tests are built on all cores. Those that have time limits then get most of the cores to themselves. The other
+//! stages run on the rest, and the simulator takes whatever is idle anywhere. A small machine runs one stage at a time.
 
 use std::path::Path;
 use std::sync::Mutex;
@@ -16,7 +16,7 @@ use crate::{acceptance, console, install, open_bugs, python, root_shell, rust_te
 
 /// With fewer, the smaller share could not carry one cluster.
 const CORES_TO_SHARE_MIN: usize = 12;
-/// The timed tests' share of the work, so that they end when the others do.
+/// The timed tests' share of the cores.
 const TIMED_PERCENT: usize = 60;
 
 /// A name, and the work.
@@ -34,11 +34,11 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
     let graphalytics = |shell: &Shell| outside(shell, "graphalytics", graphs, crate::compare_with_graphalytics);
     let accept = |shell: &Shell| outside(shell, "acceptance", checker, acceptance::run);
     let timed: [Stage; 1] = [("timed tests", &rust_tests::timed)];
-    let untimed: [Stage; 2] = [("untimed tests", &rust_tests::untimed), ("graphalytics", &graphalytics)];
+    let untimed: [Stage; 1] = [("untimed tests", &rust_tests::untimed)];
     // These have time limits too, but mostly wait.
     let clients: [Stage; 3] =
         [("console", &console::test), ("python", &python::check), ("open bugs", &|shell| open_bugs::run(shell, false))];
-    let last: [Stage; 1] = [("acceptance", &accept)];
+    let last: [Stage; 2] = [("acceptance", &accept), ("graphalytics", &graphalytics)];
 
     let (on_disk, in_memory) = (std::env::temp_dir(), folder.path());
     if cores.count() < CORES_TO_SHARE_MIN {
@@ -56,11 +56,11 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
                 timed_cores.confine_this_thread();
                 run.in_turn(&timed, in_memory);
             });
-            other_cores.confine_this_thread();
             scope.spawn(|| {
                 cores::give_way_to_others();
                 run.in_turn(&untimed, &on_disk);
             });
+            other_cores.confine_this_thread();
             building.join().expect("a stage does not panic");
             run.side_by_side(&clients, in_memory);
             run.in_turn(&last, &on_disk);
