@@ -21,10 +21,10 @@ use tidewater_records::Numbering;
 use tidewater_settings::{self as settings, LogPlace, Settings};
 use tidewater_storage::CoordinatorFolder;
 
-use super::convert::{Drafter, convert_folder};
-use crate::node;
-use crate::seat::folder::FolderHost;
-use crate::seat::{self, Seat, SeatThreads};
+use tidewater_node as node;
+use tidewater_node::convert::{Drafter, convert_folder};
+use tidewater_node::seat::folder::FolderHost;
+use tidewater_node::seat::{self, Seat, SeatThreads};
 use tidewater_process::monitoring::{self, gauge};
 use tidewater_process::supervisor::stop_requested;
 

@@ -17,7 +17,7 @@ use tidewater_worker::checkpoint::portable::read_sources;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
-use crate::node;
+use tidewater_node as node;
 use tidewater_process::supervisor::stop_requested;
 
 const LISTEN_BACKLOG: u32 = 4096;

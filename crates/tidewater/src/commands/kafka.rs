@@ -8,7 +8,7 @@ use tidewater_command::fatal::fatal;
 use tidewater_kafka::{Jars, Node, Process, Voter};
 use tidewater_settings::Security;
 
-use crate::node::refuse_exposure;
+use tidewater_node::refuse_exposure;
 use tidewater_process::supervisor::stop_requested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

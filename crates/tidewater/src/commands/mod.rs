@@ -4,7 +4,7 @@ mod advance;
 mod bench;
 mod certificates;
 mod completions;
-pub mod convert;
+mod convert;
 mod coordinator;
 mod demo;
 mod evidence;

@@ -14,7 +14,7 @@ use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::node;
+use tidewater_node as node;
 
 /// How long a coordinator that has not been stopped may take to show it.
 const ANSWER_LIMIT: Duration = Duration::from_secs(10);

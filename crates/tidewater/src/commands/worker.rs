@@ -19,7 +19,8 @@ use tidewater_transport::{Pool, Receiver};
 use tidewater_worker::{CoreKind, Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
-use crate::{node, stack_overflow};
+use crate::stack_overflow;
+use tidewater_node as node;
 use tidewater_process::monitoring::{self, gauge};
 use tidewater_process::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 
@@ -106,9 +107,9 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         piece_inspector: None,
     };
     let host = node::host_with_lanes(settings, Some(&dir), lanes(own)?)?;
-    crate::allocator::keep_large_blocks(false);
+    tidewater_node::allocator::keep_large_blocks(false);
     if let Some(limit) = config.memory_limit {
-        crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
+        tidewater_node::allocator::purge_near_limit(host.runtime.clone(), limit)?;
     }
     #[cfg(target_os = "linux")]
     crate::huge_pages::collapse_in_background(host.runtime.clone(), config.memory_limit)?;
@@ -134,7 +135,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         let _alive = alive;
         watch_this_thread();
         guard_stack();
-        crate::allocator::use_first_arena();
+        tidewater_node::allocator::use_first_arena();
         match receiver {
             Some(receiver) => receiver.block_on(worker.run()),
             None => futures::executor::block_on(worker.run()),

@@ -15,7 +15,7 @@ const OPTIONS: [&str; 2] = ["--workers", "2"];
 
 pub fn log(cluster: &Cluster, name: &str) -> Arc<dyn Log> {
     let settings = Settings::default().over_file(Some(&cluster.dir().join("tidewater.toml"))).unwrap();
-    let host = tidewater::open_host(&settings, None).unwrap();
+    let host = tidewater_node::host(&settings, None).unwrap();
     if name == "control" { host.control } else { host.updates }
 }
 

@@ -72,7 +72,7 @@ impl Site {
 
     /// It answers while a coordinator runs.
     pub fn control_log(&self) -> Arc<dyn Log> {
-        tidewater::open_host(&Settings::default().over_file(Some(&self.file())).unwrap(), None).unwrap().control
+        tidewater_node::host(&Settings::default().over_file(Some(&self.file())).unwrap(), None).unwrap().control
     }
 
     /// Waits until something is so at the end of the control log.

@@ -24,8 +24,8 @@ use tidewater_storage::{LogLabel, LogSpec, StoreSpec};
 use self::history::History;
 use self::salvage::SeatFolder;
 use super::up;
-use crate::node;
-use crate::seat::folder::seat_dirs;
+use tidewater_node as node;
+use tidewater_node::seat::folder::seat_dirs;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -16,7 +16,7 @@ use tidewater_quorum::SeatReader;
 use tidewater_quorum::rules::majority;
 use tokio::runtime::Handle;
 
-use crate::seat;
+use tidewater_node::seat;
 
 /// A seat's folder, which no coordinator can take meanwhile.
 pub struct SeatFolder {

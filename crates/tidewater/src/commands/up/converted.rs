@@ -22,9 +22,9 @@ use super::SETTINGS_FILE;
 use super::folder::Folder;
 use super::nodes::{Addresses, COORDINATORS, coordinator_dir};
 use super::rebuilt::Rebuilds;
-use crate::commands::convert::{Conversion, Target, Witnesses, old_host};
-use crate::node;
-use crate::seat::{OwnSeats, Placing};
+use tidewater_node as node;
+use tidewater_node::convert::{Conversion, Target, Witnesses, old_host};
+use tidewater_node::seat::{OwnSeats, Placing};
 
 const NOTE_FILE: &str = "data/seats.toml";
 /// An earlier release kept each record on three of five brokers, and did not start with fewer than this.

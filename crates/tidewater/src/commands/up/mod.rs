@@ -40,7 +40,7 @@ use self::folder::Folder;
 use self::nodes::{Addresses, Planner};
 use self::rebuilt::Rebuilds;
 use super::coordinator::FAILURE_TIMEOUT;
-use crate::node;
+use tidewater_node as node;
 use tidewater_process::supervisor::{RunningNodes, Supervisor, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";

@@ -62,6 +62,7 @@ pub struct FolderHost {
 }
 
 impl FolderHost {
+    /// It hosts nothing yet.
     pub fn new(folder: &Path, interface: IpAddr, advertised_host: Option<&str>) -> Self {
         Self { folder: folder.into(), interface: (interface, advertised_host.map(Into::into)), hosted: OnceLock::new() }
     }
@@ -104,7 +105,7 @@ impl FolderHost {
 }
 
 /// Reaches a folder's seats by their names, wherever their host has said that they listen.
-pub struct FolderNetwork {
+pub(super) struct FolderNetwork {
     file: PathBuf,
     network: TcpNetwork,
     /// The file's lines, and when it was read.

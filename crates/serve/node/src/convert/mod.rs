@@ -1,4 +1,4 @@
-//! `tidewater convert`: gives each seat of a replicated log all that a stopped cluster's old logs have.
+//! Giving each seat all that a stopped cluster's old logs have.
 //!
 //! Every record keeps its position, so the identity, the checkpoints and what clients hold all stay true. The old logs
 //! lose nothing, and a conversion that is interrupted anywhere is simply made again.
@@ -7,93 +7,29 @@ mod anchors;
 mod draft;
 mod folder;
 
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Entry, Host, Log, LogError, LogName, LogReader, PerLog, RETRY_PAUSE};
+use tidewater_host::{Entry, Host, Log, LogError, LogName, LogReader, PerLog};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::trial;
-use tidewater_settings::{self as settings, LogPlace, Settings, Written};
+use tidewater_settings::Settings;
 use tidewater_storage::{LogLabel, LogSpec, open_log};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use self::draft::Step;
 pub use self::draft::{Drafter, Target};
 pub use self::folder::convert_folder;
-use crate::node;
 
 const BATCH_BYTES: usize = 4 << 20;
 /// What a record counts for besides its bytes, so that a batch of empty ones ends too.
 const RECORD_OVERHEAD_BYTES: usize = 32;
-/// How long the old logs may take to answer at all.
-const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// How long the old logs may keep a record that they are known to have.
 const READ_LIMIT: Duration = Duration::from_secs(120);
-
-#[derive(Debug, clap::Args)]
-pub struct Arguments {
-    /// The old logs, as `log` named them: kafka://HOST:PORT,... or a folder
-    ///
-    /// Stop every node but Kafka. In the settings, list five coordinators, of which three are the old ones, and take
-    /// out `log`. Start those five with --await-conversion, run this, and then start all nodes as usual.
-    #[arg(long, value_name = "LOG")]
-    from: Written<LogSpec>,
-    /// Write to a stopped coordinator's `dir`, and do not ask the coordinators. Give it once for each, in their order
-    #[arg(long, value_name = "DIR")]
-    into: Vec<PathBuf>,
-    /// Take the old logs as they are, though they may lack acknowledged writes
-    #[arg(long)]
-    accept_loss: bool,
-    #[command(flatten)]
-    common: settings::CommonFlags,
-}
-
-pub async fn run(Arguments { from, into, accept_loss, common }: Arguments) -> Result<()> {
-    let settings = common.resolve(Settings::default())?;
-    let Ok(LogPlace::Coordinators(label)) = settings.cluster.log_place() else {
-        bail!("the settings must be those that the cluster is to have; take out `log` under [cluster]");
-    };
-    let seats = settings.cluster.seats()?;
-    ensure!(into.is_empty() || into.len() == seats.len(), "give --into for each of the {} coordinators", seats.len());
-    if let LogSpec::Folder(folder) = &*from {
-        // Opening it would make a blank one.
-        ensure!(folder.join("control").is_dir(), "there are no logs of an earlier release in {from}");
-    }
-    let old = old_host(&settings, &from)?;
-    ensure!(first_answer(&*old.control).await? > 0, "no cluster has run on {from}");
-    let targets = match into.is_empty() {
-        true => {
-            seats.into_iter().map(|address| Target::Coordinator { address, network: old.network.clone() }).collect()
-        }
-        false => try_join_all(into.iter().map(|dir| Target::folder(dir, &label))).await?,
-    };
-    let (name, witnesses) = (Some(node::logged_name(&settings)), Witnesses::InSeats);
-    let conversion =
-        Conversion { old: &old, name, witnesses, seats: &targets, label: &label, accepts_loss: accept_loss };
-    let ends = conversion.run().await?;
-    println!("{} coordinators now have the updates to position {}.", targets.len(), ends.updates);
-    println!("Start them without --await-conversion, and start the other nodes, all with these settings.");
-    println!(
-        "The old logs have lost nothing, but start no node on them again. Once the cluster runs, you may delete them."
-    );
-    Ok(())
-}
-
-/// Where a log ends, once it says so. A Kafka that has just been started takes a while.
-async fn first_answer(log: &dyn Log) -> Result<Position> {
-    let deadline = Instant::now() + ANSWER_LIMIT;
-    loop {
-        match log.end_hint().await {
-            Err(LogError::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
-            outcome => return outcome.context("cannot reach the old logs"),
-        }
-    }
-}
 
 /// A world whose logs are an earlier release's.
 pub fn old_host(settings: &Settings, logs: &LogSpec) -> Result<Host> {
@@ -102,7 +38,7 @@ pub fn old_host(settings: &Settings, logs: &LogSpec) -> Result<Host> {
         "only Kafka or a folder is converted. For other seats, back up and restore"
     );
     let open = |name| open_log(logs, name, &Handle::current());
-    node::host_on(settings, open("updates")?, open("control")?)
+    crate::host_on(settings, open("updates")?, open("control")?)
 }
 
 /// Who can tell how far the old logs had come, besides the store.
@@ -115,12 +51,17 @@ pub enum Witnesses {
 
 /// A copy of some logs to each seat.
 pub struct Conversion<'a> {
+    /// Has the logs to copy.
     pub old: &'a Host,
     /// What their cluster must be called, if they could be another's.
     pub name: Option<String>,
+    /// Who knows how far they had come.
     pub witnesses: Witnesses,
+    /// In their order.
     pub seats: &'a [Target],
+    /// That of the new logs.
     pub label: &'a LogLabel,
+    /// Whether to copy logs that may lack acknowledged writes.
     pub accepts_loss: bool,
 }
 
@@ -169,7 +110,7 @@ impl Conversion<'_> {
         let control =
             control.context("the old control log does not answer")?.with_context(|| cannot_read(LogName::Control))?;
         if let Some((logged, own)) = control.read(|state| state.name().map(String::from)).zip(self.name.as_ref()) {
-            node::ensure_same_name(&logged, own)?;
+            crate::ensure_same_name(&logged, own)?;
         }
         let checked = match &self.witnesses {
             Witnesses::InSeats => anchors::check(&control, ends, notes, true).await,

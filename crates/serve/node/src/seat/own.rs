@@ -20,8 +20,11 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where one seat is kept, and listens.
 pub struct Placing<'a> {
+    /// Laid out as a coordinator's `dir`.
     pub dir: PathBuf,
+    /// With port 0, the system chooses.
     pub listen: SocketAddr,
+    /// What others call that, if not the same.
     pub advertise: Option<&'a str>,
 }
 
@@ -49,6 +52,7 @@ impl OwnSeats {
         Ok(Self { seats, addresses, dirs: placings.iter().map(|it| it.dir.clone()).collect() })
     }
 
+    /// In their order.
     pub fn all(&self) -> &[Seat] {
         &self.seats
     }

@@ -65,6 +65,7 @@ struct Draft {
 }
 
 impl Drafter {
+    /// Locks the folder for as long as it lives.
     pub async fn open(dir: &Path, label: &LogLabel) -> Result<Self> {
         let folder = seat::lock_dir(dir).await?;
         let folder = folder.with_context(|| format!("{} is in use, or was given twice", dir.display()))?;
@@ -141,16 +142,20 @@ impl Service for Drafter {
 
 /// Where a seat's folder is.
 pub enum Target {
+    /// On this machine.
     Folder(Box<Drafter>),
+    /// With a coordinator that awaits the conversion.
+    #[allow(missing_docs)]
     Coordinator { address: Address, network: Arc<dyn Network> },
 }
 
 impl Target {
+    /// A stopped coordinator's `dir`.
     pub async fn folder(dir: &Path, label: &LogLabel) -> Result<Self> {
         Ok(Self::Folder(Box::new(Drafter::open(dir, label).await?)))
     }
 
-    pub async fn take(&self, origin: u64, step: Step) -> Result<Bytes> {
+    pub(super) async fn take(&self, origin: u64, step: Step) -> Result<Bytes> {
         let outcome = match self {
             Self::Folder(drafter) => drafter.take(origin, step).await,
             Self::Coordinator { address, network } => ask(&**network, address, &(origin, step)).await,

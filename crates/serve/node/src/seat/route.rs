@@ -11,11 +11,12 @@ use tidewater_storage::LogLabel;
 use tidewater_transport::{Identity, TcpNetwork};
 
 use super::folder::{self, FolderNetwork};
-use crate::node;
 
 /// The seats that some settings name.
 pub struct Route {
+    /// Tells their logs from those that they have replaced.
     pub label: LogLabel,
+    /// What the voters and their clients call each.
     pub seats: Vec<Address>,
     /// If they are in one, it knows where they listen.
     folder: Option<PathBuf>,
@@ -23,12 +24,13 @@ pub struct Route {
 }
 
 impl Route {
+    /// Fails if the settings name no sound set of seats.
     pub fn of(settings: &Settings) -> Result<Self> {
         let (label, seats, folder) = match settings.cluster.log_place()? {
             LogPlace::Coordinators(label) => (label, settings.cluster.seats()?, None),
             LogPlace::Folder(path) => (LogLabel::default(), folder::SEATS.map(Address::from).into(), Some(path)),
         };
-        Ok(Self { label, seats, folder, identity: node::identity(settings)? })
+        Ok(Self { label, seats, folder, identity: crate::identity(settings)? })
     }
 
     /// New connections to them, on the current tokio runtime.

@@ -1,5 +1,9 @@
 //! What every role does before it takes up its own work: open its logs, stores and sockets as the settings say.
 
+pub mod allocator;
+pub mod convert;
+pub mod seat;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +21,7 @@ use tidewater_storage::{CompressedLog, StoreSpec, open_cache, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
 
-use crate::commands::convert::convert_folder;
+use crate::convert::convert_folder;
 use crate::seat::Route;
 use crate::seat::folder::FolderHost;
 
@@ -79,6 +83,7 @@ fn assemble(
 
 /// The logs that a command is to fill.
 pub struct NewLogs {
+    /// Follows the control log, and has the host.
     pub control: Control,
     /// No coordinator need run for logs that are in a folder.
     host: Option<FolderHost>,

@@ -29,7 +29,6 @@ use tokio::time::{Instant, sleep};
 
 pub use self::own::{OwnSeats, Placing};
 pub use self::route::Route;
-use crate::node;
 use tidewater_process::monitoring::{Readiness, gauge};
 
 /// A process that was killed a moment ago may let go of its port before its folder.
@@ -43,12 +42,13 @@ const SEGMENTS_PER_DISK_MIN: u64 = 64;
 pub struct SeatThreads(Option<Runtime>);
 
 impl SeatThreads {
+    /// They idle until a seat is taken.
     pub fn start() -> Result<Self> {
         let threads = Builder::new_multi_thread().worker_threads(1).thread_name("log").enable_all().build();
         Ok(Self(Some(threads.context("cannot start threads")?)))
     }
 
-    /// [`node::listen`], on these threads.
+    /// [`crate::listen`], on these threads.
     pub fn listen(
         &self,
         settings: &Settings,
@@ -56,7 +56,7 @@ impl SeatThreads {
         advertise: Option<&str>,
     ) -> Result<(Server, Address)> {
         let _entered = self.handle().enter();
-        node::listen(settings, address, advertise)
+        crate::listen(settings, address, advertise)
     }
 
     fn handle(&self) -> &Handle {
@@ -97,6 +97,7 @@ impl Seat {
         Ok(Self { voter: Arc::new(voter), threads, has_past: AtomicBool::new(false) })
     }
 
+    /// What keeps its copy.
     pub fn voter(&self) -> &Voter {
         &self.voter
     }
@@ -127,7 +128,7 @@ impl Seat {
     pub async fn report_trouble(&self) -> Infallible {
         let mut earlier = None;
         loop {
-            sleep(node::REMINDER_INTERVAL / 2).await;
+            sleep(crate::REMINDER_INTERVAL / 2).await;
             earlier = match (earlier, self.trouble()) {
                 (Some(_), Some(trouble)) => {
                     tracing::warn!("{trouble}");

@@ -14,13 +14,12 @@ use tidewater_storage::{LogLabel, LogSpec};
 use super::draft::Step;
 use super::{Conversion, Target, Witnesses, old_host};
 use crate::seat::folder::{seat_dirs, try_lock};
-use tidewater_process::durable;
 
 const LOGS: [&str; 2] = ["updates", "control"];
-/// Where the old logs are moved to.
-const ASIDE: &str = "before-seats";
-/// It is there once all seats have the logs.
-const DONE_FILE: &str = "converted";
+/// The old logs are here until all seats have them. No seat runs meanwhile.
+const ASIDE: &str = "converting";
+/// And here afterwards.
+const KEPT: &str = "before-seats";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns once the folder has no logs that its seats lack. `witness` is the `dir` of one of the old coordinators.
@@ -36,20 +35,24 @@ pub async fn convert_folder(
             None => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
         }
     };
-    let (aside, done) = (folder.join(ASIDE), folder.join(DONE_FILE));
-    let has_old_logs = LOGS.iter().any(|name| folder.join(name).is_dir());
-    if !has_old_logs && (done.exists() || !aside.exists()) {
+    let aside = folder.join(ASIDE);
+    if !aside.exists() && !LOGS.iter().any(|name| folder.join(name).is_dir()) {
         return Ok(());
     }
     let converting = async {
-        let has_seats = done.exists() || (!aside.exists() && seat_dirs(folder).iter().any(|dir| dir.exists()));
-        ensure!(!has_seats, "it has seats, and an earlier release's logs too. Take away whichever are out of date");
+        let has_seats =
+            !aside.exists() && (seat_dirs(folder).iter().any(|dir| dir.exists()) || folder.join(KEPT).exists());
+        ensure!(
+            !has_seats,
+            "it has had seats, and has an earlier release's logs again. Take away whichever are out of date"
+        );
         set_aside(folder)?;
         if let Err(error) = copy(settings, folder, witness, accepts_loss).await {
             put_back(folder)?;
             return Err(error);
         }
-        durable::write(&done, format!("The seats have all that is in {ASIDE}, which may be deleted.\n"))
+        fs::rename(&aside, folder.join(KEPT))?;
+        Ok(File::open(folder)?.sync_all()?)
     };
     converting.await.with_context(|| format!("cannot convert the logs in {}", folder.display())).map_err(fatal)
 }
