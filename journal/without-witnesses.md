@@ -55,6 +55,9 @@ the log until they meet again, and no meeting is called without writes. The coll
 The witness had synced the names of the folders above its own. Without it, a power cut soon after a first start took a seat's whole `dir`,
 with every acknowledged write. The test of power cuts found that, and a seat now syncs each of those names.
 
+At first only gateways asked. In one seed of `mended-beyond-cutoff`, a leader that had run on declared the record in a lost write's place just
+before the halt, which kept the right log from being put back. Leaders now ask too.
+
 ## The 15 bugs that no voter can see
 
 | Bugs | Their guard now |

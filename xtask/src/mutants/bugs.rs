@@ -568,6 +568,13 @@ pub const BUGS: &[Bug] = &[
         replace: "Some(Doubt::Unconfirmed) => {}",
     },
     Bug {
+        name: "A leader declares while no coordinator confirms the logs",
+        caught_in: "mended-beyond-cutoff",
+        file: "crates/engine/worker/src/leader/declaring.rs",
+        find: "check.await_confirmation().await;",
+        replace: "drop(check);",
+    },
+    Bug {
         name: "A leader halts on a deposed leader's word",
         caught_in: "deposed-leader",
         file: "crates/engine/worker/src/leader/applier.rs",

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::LogCheck;
 use tidewater_host::{Task, Watched};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::error::EpochError;
@@ -43,8 +44,18 @@ pub(super) struct PendingRecord {
 
 impl PendingRecord {
     /// Starts to log a superstep's declaration.
-    pub(super) fn declaration(control: &Control, record: ControlRecord, pairing: Option<Rendezvous>) -> Self {
-        Self::spawn(control, declare(control.clone(), record, pairing))
+    pub(super) fn declaration(
+        control: &Control,
+        check: &Arc<LogCheck>,
+        record: ControlRecord,
+        pairing: Option<Rendezvous>,
+    ) -> Self {
+        let (check, declaring) = (Arc::clone(check), declare(control.clone(), record, pairing));
+        Self::spawn(control, async move {
+            // A declaration binds every later epoch, so none may be made of records that have taken lost ones' places.
+            check.await_confirmation().await;
+            declaring.await
+        })
     }
 
     /// Starts to log a superstep's completion, as soon as its declaration is logged.
@@ -134,7 +145,12 @@ mod tests {
             let _completion = PendingRecord::completion(&control, ControlRecord::Marker, previous, Some(first));
             let declaring = async {
                 runtime.sleep(Duration::from_millis(declared_ms)).await;
-                PendingRecord::declaration(&control, ControlRecord::Marker, Some(second))
+                PendingRecord::declaration(
+                    &control,
+                    &Arc::new(LogCheck::trusting(&control)),
+                    ControlRecord::Marker,
+                    Some(second),
+                )
             };
             let time_of = async |record| {
                 control.read_until(start + record).await.unwrap();

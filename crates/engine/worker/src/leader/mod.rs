@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::LogCheck;
 use tidewater_compute::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use tidewater_host::{Host, Task, race};
 use tidewater_model::Position;
@@ -92,6 +93,7 @@ pub struct Leader {
     host: Host,
     epoch: Arc<Epoch>,
     control: Control,
+    check: Arc<LogCheck>,
     requests: Arc<LeaderRequests>,
     applier: LogApplier,
     /// Set while an import is being read for the first time.
@@ -139,6 +141,7 @@ impl Leader {
             cadence: Cadence::new(peers.size()),
             inventory: Inventory::start(&control, epoch),
             cutoffs: SharedCutoffs::new(epoch, &control),
+            check: Arc::new(LogCheck::trusting(&control)),
             control,
             declaring: None,
             completing: None,
@@ -384,7 +387,7 @@ impl Leader {
             term: self.epoch.term.number,
             declaration: self.scheduler.declared(),
         };
-        self.declaring = Some(PendingRecord::declaration(&self.control, record, self.pairing.take()));
+        self.declaring = Some(PendingRecord::declaration(&self.control, &self.check, record, self.pairing.take()));
         plan
     }
 

@@ -21,7 +21,7 @@ use tidewater_protocol::rpc::ask;
 use crate::control::Control;
 use crate::limits::log_check::{CALL_LIMIT, INTERVAL, PATIENCE};
 
-/// A gateway's question to the coordinators, which it asks again every second. No write waits for an answer of its own.
+/// A gateway's or a leader's question to the coordinators, which it asks again every second. No write waits for an answer of its own.
 pub struct LogCheck {
     control: Control,
     known: Arc<Watched<Known>>,
@@ -45,9 +45,18 @@ struct Known {
 }
 
 impl LogCheck {
-    /// Begins to ask.
+    /// Begins to ask, and doubts the logs until it has an answer.
     pub fn start(control: &Control) -> Self {
-        let known = Arc::new(Watched::new(Known { verdict: Err(Doubt::Unconfirmed), is_own: None, last_write: None }));
+        Self::from(control, Known { verdict: Err(Doubt::Unconfirmed), is_own: None, last_write: None })
+    }
+
+    /// The same for a leader, whose epoch a coordinator has just claimed in these logs.
+    pub fn trusting(control: &Control) -> Self {
+        Self::from(control, Known { verdict: Ok(()), is_own: Some(true), last_write: None })
+    }
+
+    fn from(control: &Control, known: Known) -> Self {
+        let known = Arc::new(Watched::new(known));
         let (asker, shared) = (control.clone(), Arc::clone(&known));
         // The control log remembers a failure, and the gateway ends on it.
         let _task = Task::spawn(&*control.host().runtime, async move { drop(keep_asking(&asker, &shared).await) });
@@ -58,6 +67,11 @@ impl LogCheck {
     pub fn doubt(&self) -> Option<Doubt> {
         let halt = self.control.read(|state| Some(Doubt::Closed(state.lost_writes().halt()?.reason.clone())));
         self.known.with(|known| known.verdict.clone().err()).max(halt)
+    }
+
+    /// Waits, through any outage, until the coordinators' last word is that the logs are sound.
+    pub async fn await_confirmation(&self) {
+        self.known.until(|known| known.verdict.clone().ok()).await;
     }
 
     /// Fails unless the control log is known to be the cluster's, or is found to be within `limit`. That outlasts the
@@ -107,8 +121,14 @@ impl LogCheck {
 async fn keep_asking(control: &Control, known: &Watched<Known>) -> Result<(), ControlError> {
     let host = control.host();
     control.until(|state| state.witnesses().first().map(drop)).await?;
-    // Any other record that this node has read may be in a copy of the log too.
-    let (mut read, mut last_heard) = (control.greet().await?, None);
+    let mut last_heard = None;
+    let mut read = if known.with(|known| known.is_own.is_some()) {
+        host.runtime.sleep(INTERVAL).await;
+        control.last_record()
+    } else {
+        // Any other record that this node has read may be in a copy of the log too.
+        control.greet().await?
+    };
     loop {
         let request = Compare { read: Some(read), last_write: known.with(|known| known.last_write) };
         let outcome = match last_heard.take() {
