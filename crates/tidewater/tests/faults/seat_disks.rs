@@ -40,8 +40,8 @@ fn writes_that_a_full_store_has_stopped_resume_once_it_has_room() {
 
         store.fill();
         await_answer("no room for more of the log");
-        let health = || Some(get(&format!("{url}/v1/status")).ok()?["health"].to_string());
-        wait_for("the status to tell", || health().filter(|health| health.contains("log_down")));
+        let tells = |status: &String| status.contains("takes no writes") && status.contains("its disk is nearly full");
+        wait_for("the status to tell", || Some(get(&format!("{url}/v1/status")).ok()?.to_string()).filter(tells));
         store.free();
         await_answer("\"position\"");
     });
