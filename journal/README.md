@@ -51,6 +51,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [feeds-across-replicas](feeds-across-replicas.md) | How a feed of alerts changes replica with no gap, and why replicas share their cutoffs |
 | [outages-and-imports](outages-and-imports.md) | A store that blinks during a recovery, and getting an import into a checkpoint |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker |
+| [refills](refills.md) | Undoing lanes, loading one share from the store and a tail, and computing only that |
 | [ordering-refills](ordering-refills.md) | Who takes a lost rank and when, among one replica or several, and which troubles are worth a reload |
 | [healing](healing.md) | One recovery for a harm, stand-ins between replicas, and telling the store's trouble from a worker's |
 | [hiding-placement](hiding-placement.md) | Why the sound replica was late when the other was harmed, and what else makes the tail at 40M |

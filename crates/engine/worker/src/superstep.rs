@@ -263,9 +263,7 @@ impl<'a> Driver<'a> {
         checkpointer.clear_cache_before(plan.committed_base.min(tails.oldest_cached_base().unwrap_or(u64::MAX)));
 
         let waited_as_leader = leader.as_ref().map(Leader::waited).unwrap_or_default();
-        let mut holding = core.holding();
-        holding.piece_bytes += tails.bytes();
-        reporter.report(peers, holding, waited_as_leader, &mut outbox);
+        reporter.report(peers, core.holding(), waited_as_leader, &mut outbox);
         checkpointer.report(core.graph(), &mut outbox);
         // After that report, so that the leader never stops waiting for an upload of which a holder has yet to hear.
         cut.into_iter().for_each(|cut| tails.send(peers, cut, checkpointer.chain(), &mut outbox));

@@ -83,6 +83,10 @@ impl Tails {
         let epoch = peers.epoch();
         let Some(rank) = epoch.tail_holder(peers.rank()).filter(|_| epoch.can_refill()) else { return };
         let (Cut { entries, barrier }, holder) = (cut, epoch.member(rank));
+        if let Some(barrier) = barrier {
+            let held_bytes: usize = self.held.values().map(|held| held.tail.bytes()).sum();
+            tracing::debug!(barrier, own_bytes = self.own.bytes(), held_bytes, "the tails are about at their longest");
+        }
         let newest = chain.as_ref().or(self.own.chain());
         outbox.add(Protected((entries.is_some() && newest.is_some_and(|chain| self.own.follows(chain))).into()));
 
@@ -119,11 +123,6 @@ impl Tails {
             }
             held.best_chain().map(Chain::head).into_iter().for_each(|head| held.tail.forget_before(head));
         }
-    }
-
-    /// The memory of all that it keeps.
-    pub(crate) fn bytes(&self) -> u64 {
-        self.held.values().map(|held| &held.tail).chain([&self.own]).map(|tail| tail.bytes() as u64).sum()
     }
 
     /// The oldest base that it relies on the cache for.

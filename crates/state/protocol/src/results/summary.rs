@@ -87,7 +87,7 @@ pub struct Summary {
     pub are_checkpoints_failing: bool,
     /// Whether placement was still at work after the superstep before, or had yet to look at an import or a recovery.
     pub is_placing: bool,
-    /// How many workers' partitions could be rebuilt from the pieces that the others hold.
+    /// How many workers' partitions could be rebuilt, from their tails or their pieces.
     pub protected_workers: u64,
     /// Whether more supersteps would protect more.
     pub is_copying_pieces: bool,
@@ -166,7 +166,7 @@ pub enum Traffic {
     Migration,
     /// Plans, reports, and the frames around everything.
     Control,
-    /// Keeping each partition in pieces on other workers.
+    /// Keeping each worker's tail, or its pieces, on other workers.
     Pieces,
 }
 
