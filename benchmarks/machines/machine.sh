@@ -38,7 +38,7 @@ zone=${zone#-}
 address=$(getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }')
 masters=$(addresses filer '&:9333.9334')
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
-export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG=replicated TIDEWATER_COORDINATORS
+export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_COORDINATORS
 TIDEWATER_COORDINATORS=$(addresses coordinator '&:7402')
 # A machine of one core has none to spare for an S3 gateway, and hundreds of gateways would swamp the filers.
 has_store_gateway() { [[ $roles =~ filer|store ]] || (($(nproc) > 1)); }
@@ -47,11 +47,6 @@ endpoints=$({ ! has_store_gateway || echo "$host" && having store | shuf; } |
     awk '!seen[$0]++ && ++count <= 4 { print "http://" $0 ":8333" }' | paste -sd,)
 export TIDEWATER_STORE="s3://tidewater/$name?endpoints=$endpoints"
 mkdir -p "$dir" "$bulk" "$logs"
-# A gateway goes by it too, and reads it only from a file.
-if [ -n "${TIDEWATER_TRIM_AFTER:-}" ] && [ -z "${TIDEWATER_CONFIG:-}" ]; then
-    export TIDEWATER_CONFIG=$dir/settings.toml
-    [ -e "$TIDEWATER_CONFIG" ] || printf '[engine]\ntrim_after = "%s"\n' "$TIDEWATER_TRIM_AFTER" >"$TIDEWATER_CONFIG"
-fi
 
 # Keeps a program running in the background, unless it is running already. Status 78 asks for an operator.
 keep() {
@@ -150,7 +145,6 @@ send)
     share=$(number load) || exit 0
     ulimit -n "$(ulimit -Hn)"
     notes=(--note "The store has $copies copies.")
-    [ "${TIDEWATER_IMPORTS_IN_STORE_ONLY:-}" != true ] || notes+=(--note "The import was kept in the store alone, with no copy in the log.")
     [ -z "${TIDEWATER_FAILURE_TIMEOUT:-}" ] || notes+=(--note "The failure timeout is $TIDEWATER_FAILURE_TIMEOUT.")
     [ -z "${SHARES_KERNEL:-}" ] || notes+=(--note "The machines are namespaces of one, and no distance apart.")
     exec "$tidewater" bench --url "$("$0" urls)" --loaded --share $((share - 1))/"$(having load | wc -l)" \

@@ -3,7 +3,7 @@
 use super::{FaultEffect, Loss, Record, Row};
 
 /// What must be lost at least once before the overtime.
-const ROLES: [&str; 7] = ["broker", "controller", "coordinator", "gateway", "store", "worker", "zone"];
+const ROLES: [&str; 5] = ["coordinator", "gateway", "store", "worker", "zone"];
 const SURGE_FACTOR: f64 = 5.0;
 
 pub(super) fn row(record: &Record, faults: &[FaultEffect]) -> Row {

@@ -22,7 +22,7 @@ pub struct LoggedFault {
     pub ended_s: Option<f64>,
     /// How it was lost.
     pub loss: Loss,
-    /// What the machine did, as in `broker+controller`, or `zone` for all the machines of one.
+    /// What the machine did, as in `store+filer`, or `zone` for all the machines of one.
     pub role: String,
     /// The name of the machine or zone.
     pub machine: String,
@@ -59,7 +59,7 @@ impl fmt::Display for Loss {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Redundancy {
-    /// No loss of it was seen. The status knows nothing of the store's copies, or of Kafka's controllers.
+    /// No loss of it was seen. The status knows nothing of the store's copies.
     NoLossSeen,
     /// So many seconds after the fault began.
     ReturnedAfter(u64),
