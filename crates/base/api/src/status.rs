@@ -350,4 +350,7 @@ pub struct WorkerStatus {
     pub resident_bytes: u64,
     /// How long it has worked, not counting waits for others.
     pub busy_ms: u64,
+    /// How long others have waited for it. At each exchange, the last to come is charged the time since half had come.
+    #[serde(default)]
+    pub late_ms: u64,
 }

@@ -26,6 +26,13 @@ pub(crate) mod exchange {
     pub(crate) const BULK_INSTALMENTS: usize = 8;
 }
 
+pub(crate) mod exchange_routes {
+    /// A relay is judged by about so many supersteps,
+    pub(crate) const RECENT_SUPERSTEPS: u64 = 8;
+    /// and stays unless it has been waited for this long in them.
+    pub(crate) const LATE_MILLISECONDS_MIN: u64 = 80;
+}
+
 pub(crate) mod migrate_rebuild {
     use super::Duration;
 

@@ -19,6 +19,7 @@ mod own_logs;
 mod recovery;
 mod release_0_1;
 mod report;
+mod report_log;
 mod scans;
 mod service;
 mod status;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::cores::Holding;
-use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
+use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::protect::Protection;
 use tidewater_compute::shard::{Checksums, CompactionVotes};
@@ -16,6 +16,7 @@ use tidewater_protocol::results::{ProgramSet, Stamp, Summary, Traffic, WorkerRep
 
 use crate::checkpoint::{Protected, SaveProgress};
 use crate::leader::SuperstepPlan;
+use crate::report_log::ReportLog;
 
 /// The network and memory that the workers use.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -31,16 +32,24 @@ impl Aggregate for Usage {
 
 pub(crate) struct Reporter {
     epoch_began: Duration,
+    log: ReportLog,
 }
 
 impl Reporter {
     pub(crate) fn start(peers: &Peers) -> Self {
-        Self { epoch_began: peers.host().runtime.now() }
+        Self { epoch_began: peers.host().runtime.now(), log: ReportLog::default() }
     }
 
     /// The report goes to every worker, since placement needs each one's load. The rest is only summed.
-    pub(crate) fn report(&self, peers: &Peers, holding: Holding, waited_as_leader: Duration, outbox: &mut Outbox) {
-        let runtime = &peers.host().runtime;
+    pub(crate) fn report(
+        &mut self,
+        peers: &mut Peers,
+        holding: Holding,
+        waited_as_leader: Duration,
+        outbox: &mut Outbox,
+    ) {
+        peers.lateness().report(outbox);
+        let (late_milliseconds, runtime) = (peers.lateness().own_milliseconds(), &peers.host().runtime);
         let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
         let Holding { load, marks, marks_by_token: mut by_token, program_slot_bytes, piece_bytes } = holding;
@@ -52,15 +61,24 @@ impl Reporter {
             limit_mebibytes: memory_limit.map(|limit| limit >> 20),
             marks,
             busy_milliseconds: busy.as_millis() as u64,
+            late_milliseconds,
             most_marks: std::array::from_fn(|_| by_token.pop().unwrap_or_default()),
             program_slot_bytes,
         };
-        outbox.broadcast(Channel::Reports, &report);
+        self.log.send(peers, report, outbox);
         let is_full = are_slots_full(&load)
             || memory_limit.is_some_and(|limit| {
                 committed_bytes(report.needed_bytes(), &load, limit) >= limit / 100 * FULL_PERCENT
             });
         outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
+    }
+
+    /// Every worker's report, from the inbox of that exchange. Later exchanges go by way of the punctual workers.
+    pub(crate) fn receive(&mut self, peers: &mut Peers, inbox: &Inbox) -> Result<Vec<WorkerReport>, EpochError> {
+        peers.lateness().absorb(inbox)?;
+        let reports = self.log.receive(inbox)?;
+        peers.choose_relays(&reports);
+        Ok(reports)
     }
 }
 
@@ -76,18 +94,13 @@ pub(crate) fn loads_by_rank(epoch: &Epoch, summary: &Summary) -> Vec<LoadReport>
 pub(crate) fn summarise(
     peers: &Peers,
     plan: &SuperstepPlan,
-    inbox: &Inbox,
+    (inbox, workers): (&Inbox, Vec<WorkerReport>),
     unconverged: ProgramSet,
     is_placement_settled: bool,
     duration: Duration,
-) -> Result<Summary, EpochError> {
-    let reports = inbox.items(Channel::Reports).map(|item| item.map(|(_, report)| report));
-    let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
-    if workers.len() != peers.worker_count() {
-        return Err(EpochError::Inconsistent("there is not one report from each worker"));
-    }
+) -> Summary {
     let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());
-    Ok(Summary {
+    Summary {
         stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices, unconverged },
         is_meeting: plan.is_meeting,
         is_leap: plan.is_leap,
@@ -108,5 +121,5 @@ pub(crate) fn summarise(
         is_copying_pieces: inbox.sum::<Protection>().is_pending(),
         duration,
         workers,
-    })
+    }
 }

@@ -40,7 +40,7 @@ pub(crate) struct WorkerService {
 #[async_trait]
 impl Service for WorkerService {
     fn receive(&self, message: Bytes) {
-        self.worker.mailbox.receive(&message);
+        self.worker.mailbox.receive(&message, self.worker.host.runtime.now());
     }
 
     fn messages_awaited(&self) -> usize {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use futures::{FutureExt, TryFutureExt};
 use tidewater_compute::cores::Core;
-use tidewater_compute::exchange::{Aggregate, Inbox, Peers};
+use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Migration;
 use tidewater_compute::publish::{Published, Publisher};
 use tidewater_compute::rounds::Publication;
@@ -165,6 +165,7 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let idling = self.core.idle().map_ok(|never| match never {});
         let first = race(idling, self.waves.next(self.peers, &mut self.leader)).await?;
+        self.settle()?;
         let mut timer = SuperstepTimer::start(self.peers);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
@@ -205,7 +206,8 @@ impl<'a> Driver<'a> {
         plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
         let (unconverged, is_settled) = (self.core.unconverged(), self.core.is_placement_settled());
-        let summary = Arc::new(summarise(self.peers, &plan, &inbox, unconverged, is_settled, timer.elapsed())?);
+        let reports = (&inbox, self.reporter.receive(self.peers, &inbox)?);
+        let summary = Arc::new(summarise(self.peers, &plan, reports, unconverged, is_settled, timer.elapsed()));
         self.core.absorb_reports(self.peers, &summary, &inbox)?;
         timer.end("commit", self.peers);
 
@@ -218,6 +220,9 @@ impl<'a> Driver<'a> {
         timer.end("publish", self.peers);
 
         // Adopting a compacted copy cannot be undone, so it comes straight after the superstep has been settled.
+        if self.core.as_paged().is_some() {
+            self.await_all_staged().await?;
+        }
         self.core.tidy().await?;
         timer.end("compact", self.peers);
 
@@ -280,7 +285,8 @@ impl<'a> Driver<'a> {
     }
 
     /// Makes the results readable, once everyone has them and the control log says so. If more updates are waiting,
-    /// the workers go on meanwhile, and gateways bring them the proof. See `journal/superstep-chain.md`.
+    /// the workers go on meanwhile, and gateways bring them the proof. They then learn only from the next wave that all
+    /// have staged this superstep. See `journal/superstep-chain.md`.
     async fn publish(
         &mut self,
         plan: &SuperstepPlan,
@@ -295,13 +301,14 @@ impl<'a> Driver<'a> {
         if let Some(leader) = &mut self.leader {
             self.core.serving(leader.confirm()).await?;
         }
-        let digest = self.core.serving(self.publisher.await_staged(self.peers, &staged)).await?;
+        let digest = self.core.serving(self.publisher.report_staged(self.peers, &staged)).await?;
         if let Some(leader) = &mut self.leader {
             self.saved_sequencer.refresh(leader);
             // Once it is logged as complete, any gateway may show it.
-            leader.begin_completion();
+            let (versions, proof) = (Arc::clone(&self.worker.versions), staged.proof());
+            leader.begin_completion(move || drop(versions.complete(proof)));
+            self.settle()?;
         }
-        self.settle()?;
         // A full run's table shares no pages with the one before it, which should be freed at once.
         if inbox.sum::<Overlap>().0 > 0 && !is_full_run {
             tracing::debug!(name: "overlapped supersteps", superstep = plan.superstep, "the next one begins at once");
@@ -311,12 +318,21 @@ impl<'a> Driver<'a> {
                 self.core.serving(leader.await_completion()).await?;
             }
             self.core.serving(self.publisher.complete(self.peers, staged)).await?;
+            self.settle()?;
         }
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
             leader.note_conditions(&inbox)?;
         }
         Ok(())
+    }
+
+    /// Hears from the leader that all have staged the superstep, for work that cannot wait for the next wave to say so.
+    async fn await_all_staged(&mut self) -> Result<(), EpochError> {
+        if self.peers.has_told_leader() {
+            self.core.serving(self.peers.exchange_by_leader(Outbox::default())).await?;
+        }
+        self.settle()
     }
 
     /// Runs a migration step, unless it must wait, and tells the leader which.
@@ -333,6 +349,9 @@ impl<'a> Driver<'a> {
             let loads = loads_by_rank(self.peers.epoch(), summary);
             let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
             let timer = PhaseTimer::start(&self.worker.host.runtime);
+            if self.core.prepare_migration(self.peers, step) {
+                self.await_all_staged().await?;
+            }
             let &Migration { is_at_work, has_moved, .. } = self.core.migrate(self.peers, step).await?;
             Placing::Asked { is_at_work, has_moved, took: timer.elapsed() }
         };

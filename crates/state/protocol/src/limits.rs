@@ -48,6 +48,8 @@ pub(crate) mod memory_first_import {
 pub(crate) mod route_host_groups {
     /// Machines with fewer workers than this, on average, would make too many groups. Their workers are lumped together.
     pub(crate) const MACHINE_WORKERS_MIN: usize = 3;
+    /// Such a group has one relay for small exchanges, and one more for each so many workers.
+    pub(crate) const LUMPED_WORKERS_PER_RELAY: usize = 20;
 }
 
 pub(crate) mod route {

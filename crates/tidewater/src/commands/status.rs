@@ -242,9 +242,10 @@ fn by_worker(workers: &[WorkerStatus]) -> String {
             format!("{:.1}%", 100.0 * worker.cut_edges as f64 / worker.edges.max(1) as f64),
             HumanCount(worker.mirrors).to_string(),
             BinaryBytes(worker.resident_bytes).to_string(),
+            format!("{:.1} s", worker.late_ms as f64 / 1e3),
         ]
     });
-    table(["worker", "name", "machine", "vertices", "edges", "cut", "mirrors", "memory"], rows)
+    table(["worker", "name", "machine", "vertices", "edges", "cut", "mirrors", "memory", "waited for"], rows)
 }
 
 fn describe_program(program: &ProgramInfo) -> String {

@@ -254,6 +254,11 @@ pub trait Core: Send {
     /// Whether that is under way on any worker in such a way that no vertex may migrate.
     fn is_compacting(&self) -> bool;
 
+    /// Comes just before [`Core::migrate`]. Returns false if that will leave the graph alone, and make no exchange.
+    fn prepare_migration(&mut self, _: &Peers, _: MigrationStep<'_>) -> bool {
+        true
+    }
+
     /// Runs a migration step, which the next superstep publishes.
     async fn migrate(&mut self, peers: &mut Peers, step: MigrationStep<'_>) -> Result<&Migration, EpochError>;
 

@@ -11,7 +11,7 @@ use tidewater_protocol::messages::Hop;
 use super::aggregate::Aggregates;
 use super::messages::{Channel, Message};
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 12 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 13 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {
@@ -48,17 +48,26 @@ impl Frame {
     }
 }
 
+/// What a frame's receiver must know to tell [how late](super::lateness) its sender was.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Timing {
+    /// How long the sender has waited for latecomers in the exchange's earlier legs.
+    pub waited_micros: u64,
+    /// How many others it sends to in this leg.
+    pub receivers: u32,
+}
+
 #[derive(Debug)]
 pub(super) enum Packet {
     /// The sums and messages have passed the checksum, and are still encoded.
-    Frame(Hop, Rank, Bytes),
+    Frame(Hop, Rank, Timing, Bytes),
     /// The sender has sent every frame up to this hop. One that has not arrived before this message never will.
     Progress(Hop, Rank),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Frame(Hop, Rank),
+    Frame(Hop, Rank, Timing),
     Progress(Hop, Rank),
 }
 
@@ -66,6 +75,7 @@ enum Header {
 pub(super) fn encode_frame<'a>(
     hop: Hop,
     from: Rank,
+    timing: Timing,
     sums: &Aggregates,
     messages: impl Iterator<Item = &'a Message>,
 ) -> Bytes {
@@ -74,7 +84,7 @@ pub(super) fn encode_frame<'a>(
     messages.sort_by_key(|message| message.channel);
     let size = messages.iter().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
     MESSAGE.seal(size, |bytes| {
-        append(bytes, &(Header::Frame(hop, from), sums));
+        append(bytes, &(Header::Frame(hop, from, timing), sums));
         for run in messages.chunk_by(|first, second| kind(first) == kind(second)) {
             append(bytes, &(kind(run[0]), run.len()));
             for message in run {
@@ -97,7 +107,7 @@ pub(super) fn decode(message: &Bytes) -> Result<Packet, FormatError> {
     };
     let mut rest = &message[..];
     Ok(match take(&mut rest)? {
-        Header::Frame(hop, sender) => Packet::Frame(hop, sender, message.slice_ref(rest)),
+        Header::Frame(hop, sender, timing) => Packet::Frame(hop, sender, timing, message.slice_ref(rest)),
         Header::Progress(hop, sender) => Packet::Progress(hop, sender),
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tidewater_host::{MemoryCluster, Service};
+use tidewater_host::{MemoryCluster, Runtime, Service};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::settings::Settings;
@@ -42,7 +42,10 @@ pub fn in_memory<T>(
     let cluster = MemoryCluster::default();
     let join = |rank: usize| {
         let mailbox = Arc::new(Mailbox::default());
-        cluster.serve(epoch.members[rank].address.clone(), Arc::new(FrameReceiver(Arc::clone(&mailbox))));
+        cluster.serve(
+            epoch.members[rank].address.clone(),
+            Arc::new(FrameReceiver(Arc::clone(&mailbox), cluster.host().runtime)),
+        );
         Peers::new(&cluster.host(), &epoch, rank, &mailbox)
     };
     let everyone: Vec<Peers> = (0..size).map(join).collect();
@@ -50,12 +53,12 @@ pub fn in_memory<T>(
 }
 
 /// It answers no probes, so a worker that has stopped makes the others fail instead of waiting for ever.
-struct FrameReceiver(Arc<Mailbox>);
+struct FrameReceiver(Arc<Mailbox>, Arc<dyn Runtime>);
 
 #[async_trait]
 impl Service for FrameReceiver {
     fn receive(&self, message: Bytes) {
-        self.0.receive(&message);
+        self.0.receive(&message, self.1.now());
     }
 
     async fn answer(&self, _: Bytes) -> Bytes {

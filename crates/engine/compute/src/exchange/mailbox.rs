@@ -1,6 +1,7 @@
 //! Where frames wait between the network's thread and the computing one.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_host::Watched;
@@ -8,13 +9,19 @@ use tidewater_model::Rank;
 use tidewater_protocol::messages::Hop;
 use tidewater_protocol::route::Route;
 
-use super::frame::Packet;
+use super::frame::{Packet, Timing};
 use crate::exchange::frame;
 
 /// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.
 const HOPS_AHEAD_MAX: u64 = 2 * Route::LEGS_MAX;
-/// Nor can a peer that still waits for a frame from here be further behind than this.
-const HOPS_BEHIND_MAX: u64 = Route::LEGS_MAX;
+
+/// A frame that has come.
+#[derive(Debug)]
+pub(super) struct Arrival {
+    pub time: Duration,
+    pub timing: Timing,
+    pub contents: Bytes,
+}
 
 /// A worker's incoming frames. It outlives epochs, since peers may start the next one first.
 #[derive(Debug, Default)]
@@ -26,7 +33,7 @@ struct State {
     /// which this worker is about to join, so its first frames wait until the next hop is collected.
     current: Hop,
     awaited_frames: usize,
-    frames: BTreeMap<Hop, BTreeMap<Rank, Bytes>>,
+    frames: BTreeMap<Hop, BTreeMap<Rank, Arrival>>,
     /// The senders that have said that they are past the current hop.
     past_current: Vec<Rank>,
     /// The last sender of the first hop to be completed since this was taken.
@@ -37,10 +44,12 @@ struct State {
 }
 
 impl Mailbox {
-    /// Takes a frame from the network.
-    pub fn receive(&self, message: &Bytes) {
+    /// Takes a frame from the network, at a time by the worker's own clock.
+    pub fn receive(&self, message: &Bytes, time: Duration) {
         match frame::decode(message) {
-            Ok(Packet::Frame(hop, from, frame)) => self.0.update_if(|state| state.file(hop, from, frame)),
+            Ok(Packet::Frame(hop, from, timing, contents)) => {
+                self.0.update_if(|state| state.file(hop, from, Arrival { time, timing, contents }))
+            }
             Ok(Packet::Progress(hop, from)) => self.0.with(|state| {
                 if hop.epoch == state.current.epoch && hop >= state.current {
                     state.past_current.push(from);
@@ -72,6 +81,11 @@ impl Mailbox {
         self.0.with(|state| state.kept.push(((hop, to), frame)));
     }
 
+    /// Forgets the frames that were sent before a hop of the present term, which all workers are known to have reached.
+    pub(super) fn forget_before(&self, hop: Hop) {
+        self.0.with(|state| state.kept.retain(|&((sent, _), _)| sent.is_in_term_of(hop) && sent >= hop));
+    }
+
     /// A recent frame, to be sent again.
     pub fn kept(&self, hop: Hop, to: Rank) -> Option<Bytes> {
         self.0.with(|state| state.kept.iter().rfind(|(key, _)| *key == (hop, to)).map(|(_, frame)| frame.clone()))
@@ -83,15 +97,11 @@ impl Mailbox {
     }
 
     /// Notes that this worker has sent its frames of `hop`, and waits for that many from others.
-    pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Bytes> {
+    pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Arrival> {
         self.0.with(|state| {
             (state.sent, state.current, state.awaited_frames) = (hop, hop, count);
             state.frames.retain(|&filed, _| filed >= hop);
             state.past_current.clear();
-            // As a term begins, a peer may still be waiting for one of the last frames of the term before.
-            let term = if hop.number > HOPS_BEHIND_MAX { hop.term } else { 0 };
-            let oldest = Hop { term, number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop };
-            state.kept.retain(|&((sent, _), _)| (oldest..=hop).contains(&sent));
         });
         let take_all = |state: &mut State| {
             state.awaited_frames = 0;
@@ -116,7 +126,7 @@ impl State {
     }
 
     /// Returns whether the frame completes the current hop.
-    fn file(&mut self, hop: Hop, from: Rank, frame: Bytes) -> bool {
+    fn file(&mut self, hop: Hop, from: Rank, frame: Arrival) -> bool {
         let reached = if hop.is_in_term_of(self.current) { self.current.number } else { 0 };
         if (hop.epoch == self.current.epoch && hop < self.current) || hop.number > reached + HOPS_AHEAD_MAX {
             return false;

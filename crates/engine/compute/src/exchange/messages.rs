@@ -54,6 +54,8 @@ pub enum Channel {
     Ranks(u8),
     /// Every worker's load and memory.
     Reports,
+    /// How long their senders have waited for their receivers.
+    Lateness,
     /// Vertices that their owners offer to move.
     Offers,
     /// The offers that are accepted.
@@ -141,7 +143,7 @@ impl Channel {
             | Self::PartitioningLengths
             | Self::Partitioning => Traffic::Migration,
             Self::Tails => Traffic::Pieces,
-            Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,
+            Self::Plan | Self::Reports | Self::Lateness | Self::Pieces => Traffic::Control,
         }
     }
 }
@@ -288,6 +290,10 @@ impl Outbox {
         outbox
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.sums.size_hint() == 0
+    }
+
     /// Sends each worker its buffer, unless that is empty.
     pub fn post(&mut self, channel: Channel, buffers: SendBuffers) {
         let written = buffers.by_rank.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
@@ -327,6 +333,11 @@ impl Outbox {
     pub fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
         let mut body = Vec::new();
         append(&mut body, item);
+        self.broadcast_bytes(channel, body);
+    }
+
+    /// The same for bytes as they are, which [`Inbox::messages`] gives.
+    pub fn broadcast_bytes(&mut self, channel: Channel, body: Vec<u8>) {
         self.messages.push(Posted { channel, to: None, item_bytes: 0, body: body.into() });
     }
 

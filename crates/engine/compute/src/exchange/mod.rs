@@ -8,9 +8,11 @@ mod aggregate;
 pub(crate) mod frame;
 mod in_memory;
 mod instalments;
+mod lateness;
 mod mailbox;
 mod messages;
 pub(crate) mod packing;
+mod routes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,18 +24,20 @@ use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::messages::{Hop, to_worker};
-use tidewater_protocol::results::Traffic;
+use tidewater_protocol::results::{Traffic, WorkerReport};
 use tidewater_protocol::route::Leg;
 use tidewater_protocol::rpc::ask;
 
 pub use self::aggregate::Aggregate;
 use self::aggregate::Aggregates;
-use self::frame::Frame;
+use self::frame::{Frame, Timing};
 pub use self::in_memory::in_memory;
 use self::instalments::{Instalments, Pieces};
+pub use self::lateness::Lateness;
 pub use self::mailbox::Mailbox;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
 use self::messages::{Message, edit_each};
+use self::routes::{RelayChoice, Routes};
 use crate::limits::exchange::{
     BULK_INSTALMENTS, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX,
     UNANSWERED_PROBES_MAX,
@@ -74,11 +78,12 @@ pub struct Peers {
     host: Host,
     epoch: Arc<Epoch>,
     rank: Rank,
-    legs: Arc<[Leg]>,
-    legs_by_leader: Arc<[Leg]>,
-    shortcut: Option<Arc<[Leg]>>,
+    routes: Routes,
+    relays: RelayChoice,
     mailbox: Arc<Mailbox>,
     hop: Hop,
+    has_told_leader: bool,
+    lateness: Lateness,
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
     sending: Duration,
@@ -89,17 +94,17 @@ pub struct Peers {
 impl Peers {
     /// One worker's end of a term's exchanges.
     pub fn new(host: &Host, epoch: &Arc<Epoch>, rank: Rank, mailbox: &Arc<Mailbox>) -> Self {
-        let route = epoch.settings.route;
-        let position = epoch.position(rank);
+        let relays = RelayChoice::new(epoch);
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             rank,
-            legs: in_ranks(route.legs(&epoch.members, position), epoch),
-            legs_by_leader: in_ranks(route.legs_by_leader(&epoch.members, position), epoch),
-            shortcut: route.shortcut(&epoch.members, position).map(|legs| in_ranks(legs, epoch)),
+            routes: Routes::new(epoch, rank, relays.groups()),
+            relays,
             mailbox: Arc::clone(mailbox),
             hop: Hop { epoch: epoch.number, term: epoch.term.number, number: 0 },
+            has_told_leader: false,
+            lateness: Lateness::default(),
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
             sending: Duration::ZERO,
@@ -112,7 +117,9 @@ impl Peers {
     pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
         let next = Self { lanes: self.lanes.clone(), ..Self::new(&self.host, epoch, self.rank, &self.mailbox) };
         let Self { bytes_sent, waited, sending, .. } = *self;
-        *self = Self { bytes_sent, waited, sending, memory: self.memory.clone(), ..next };
+        let mut lateness = std::mem::take(&mut self.lateness);
+        lateness.begin_term();
+        *self = Self { bytes_sent, waited, sending, lateness, memory: self.memory.clone(), ..next };
     }
 
     /// Has every exchange fail once this worker is too far beyond so many bytes.
@@ -198,66 +205,118 @@ impl Peers {
         self.sending
     }
 
+    /// Who has come last to its exchanges.
+    pub fn lateness(&mut self) -> &mut Lateness {
+        &mut self.lateness
+    }
+
+    /// Lets punctual workers take the places of late relays. All must call this after the same exchange, with the same reports.
+    pub fn choose_relays(&mut self, reports: &[WorkerReport]) {
+        if self.relays.note(reports.iter().map(|report| report.late_milliseconds)) {
+            let relays = Vec::from_iter(self.relays.groups().all_relays());
+            tracing::debug!(name: "relays replaced", ?relays, "a relay was late, and has been replaced");
+            self.routes = Routes::new(&self.epoch, self.rank, self.relays.groups());
+        }
+    }
+
     /// Sends the outbox, and waits for what every worker has sent here.
     ///
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
     pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let (legs, shortcut) = (Arc::clone(&self.legs), self.shortcut.clone());
-        self.exchange_over(&legs, shortcut.as_deref(), outbox, 1).await
+        let first = self.routes.shortcut.clone().map(|legs| (legs, First::Shortcut));
+        self.exchange_over(Way { first, ..Way::over(&self.routes.ordinary) }, outbox).await
     }
 
     /// The same in far fewer frames, if workers other than the leader have only sums to give. All must choose alike.
+    ///
+    /// Straight after [`Peers::tell_leader`] it is only the other half of that exchange, and they must give nothing.
     pub async fn exchange_by_leader(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        self.exchange_over(&Arc::clone(&self.legs_by_leader), None, outbox, 1).await
+        let first = self.has_told_leader.then(|| (Arc::clone(&self.routes.from_leader), First::FromLeader));
+        assert!(first.is_none() || self.is_leader() || outbox.is_empty(), "only the leader answers");
+        self.exchange_over(Way { first, is_by_leader: true, ..Way::over(&self.routes.by_leader) }, outbox).await
+    }
+
+    /// Half an exchange, in which only the leader waits for everybody, and only it gets their sums. The others know that all
+    /// have been here once they have passed the next exchange, of whatever kind.
+    pub async fn tell_leader(&mut self, outbox: Outbox) -> Result<Option<Inbox>, EpochError> {
+        assert!(!self.has_told_leader && outbox.messages.is_empty(), "only sums are told, and only once");
+        let (began, waited_before) = (self.host.runtime.now(), self.waited);
+        let frame = Frame { messages: Vec::new(), sums: outbox.sums };
+        let Frame { messages, sums } = self.travel_all(&Arc::clone(&self.routes.to_leader), frame, true).await?;
+        self.has_told_leader = true;
+        self.note_sending(began, waited_before);
+        Ok(self.is_leader().then(|| Inbox::new(messages, sums)))
+    }
+
+    /// Whether the last exchange was [`Peers::tell_leader`].
+    pub fn has_told_leader(&self) -> bool {
+        self.has_told_leader
     }
 
     /// The same for a run of exchanges in which bytes cost more than frames, so that passing them on would not pay.
     pub async fn exchange_in_bulk(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let legs = self.epoch.settings.route.for_bulk(self.worker_count()).legs(&self.epoch.members, self.position());
-        self.exchange_over(&in_ranks(legs, &self.epoch), None, outbox, BULK_INSTALMENTS).await
+        self.exchange_over(Way { instalments_at_once: BULK_INSTALMENTS, ..Way::over(&self.routes.bulk) }, outbox).await
     }
 
-    /// Small outboxes take the `shortcut`, if there is one. If any outbox is left after that, it goes over the `legs`.
-    async fn exchange_over(
-        &mut self,
-        legs: &[Leg],
-        mut shortcut: Option<&[Leg]>,
-        outbox: Outbox,
-        instalments_at_once: usize,
-    ) -> Result<Inbox, EpochError> {
+    async fn exchange_over(&mut self, mut way: Way, outbox: Outbox) -> Result<Inbox, EpochError> {
         let (began, waited_before) = (self.host.runtime.now(), self.waited);
-        let mut unsent = Instalments::new(outbox, self.rank, if legs.len() > 1 { self.size() } else { 1 });
+        let senders_per_frame = if way.legs.len() > 1 && !way.is_by_leader { self.size() } else { 1 };
+        let mut unsent = Instalments::new(outbox, self.rank, senders_per_frame);
         let (mut received, mut pieces) = (Frame::default(), Pieces::default());
-        let instalment_bytes_max = self.epoch.settings.limits.instalment_bytes_max.saturating_mul(instalments_at_once);
+        let instalment_bytes_max =
+            self.epoch.settings.limits.instalment_bytes_max.saturating_mul(way.instalments_at_once);
         let instalment_bytes_max = instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
+        self.has_told_leader = false;
         loop {
             self.memory.check()?;
-            let (legs, mut frame) = match shortcut.take() {
-                Some(shortcut) => (shortcut, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max))),
-                None => (legs, unsent.take(instalment_bytes_max)),
+            let (legs, mut frame) = match way.first.take() {
+                Some((legs, First::Shortcut)) => {
+                    (legs, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max)))
+                }
+                Some((legs, First::FromLeader)) => (legs, unsent.take(instalment_bytes_max)),
+                None => (Arc::clone(&way.legs), unsent.take(instalment_bytes_max)),
             };
             let pack = |message: &mut Message| {
                 message.pack();
                 Ok(())
             };
             edit_each(&self.lanes, &mut frame.messages, Message::is_to_be_packed, pack)?;
-            for leg in legs {
-                frame = self.travel(leg, frame).await?;
-            }
+            let first_hop = Hop { number: self.hop.number + 1, ..self.hop };
+            // The leader comes to its own exchanges when it has work, which makes it no latecomer.
+            frame = self.travel_all(&legs, frame, !way.is_by_leader).await?;
+            self.mailbox.forget_before(first_hop);
             edit_each(&self.lanes, &mut frame.messages, |it| it.packed_item_bytes > 0, Message::unpack)?;
             pieces.join(&mut frame);
             let is_last = Instalments::is_last(&frame);
             received.merge(frame);
             if is_last {
-                self.sending += (self.host.runtime.now() - began).saturating_sub(self.waited - waited_before);
+                self.note_sending(began, waited_before);
                 return Ok(Inbox::new(received.messages, received.sums));
             }
         }
     }
 
-    /// Shares out `outgoing` among a leg's receivers, and merges what its senders send here.
-    async fn travel(&mut self, leg: &Leg, outgoing: Frame) -> Result<Frame, EpochError> {
+    fn note_sending(&mut self, began: Duration, waited_before: Duration) {
+        self.sending += (self.host.runtime.now() - began).saturating_sub(self.waited - waited_before);
+    }
+
+    async fn travel_all(&mut self, legs: &[Leg], mut frame: Frame, is_timed: bool) -> Result<Frame, EpochError> {
+        let mut waited = is_timed.then_some(Duration::ZERO);
+        for leg in legs {
+            frame = self.travel(leg, frame, &mut waited).await?;
+        }
+        Ok(frame)
+    }
+
+    /// Shares out `outgoing` among a leg's receivers, and merges what its senders send here. If the exchange is timed,
+    /// `waited` is how long its legs have been held up by latecomers.
+    async fn travel(&mut self, leg: &Leg, outgoing: Frame, waited: &mut Option<Duration>) -> Result<Frame, EpochError> {
         self.hop.number += 1;
+        let is_sender = leg.receivers.binary_search(&self.rank).is_ok();
+        let timing = Timing {
+            waited_micros: waited.unwrap_or_default().as_micros() as u64,
+            receivers: (leg.receivers.len() - usize::from(is_sender)) as u32,
+        };
         let (mut shares, mut common) = (vec![Vec::new(); leg.receivers.len()], Vec::new());
         for message in outgoing.messages {
             match message.to {
@@ -277,7 +336,7 @@ impl Peers {
                 share.extend_from_slice(&common);
                 (gathered, awaited) = (Frame { messages: share, sums: outgoing.sums.clone() }, awaited - 1);
             } else {
-                self.send(leg.receivers[index], &outgoing.sums, share.iter().chain(&common));
+                self.send(leg.receivers[index], timing, &outgoing.sums, share.iter().chain(&common));
             }
         }
         self.wake(&leg.receivers);
@@ -286,16 +345,19 @@ impl Peers {
         let arrivals = async { Ok(self.mailbox.collect(self.hop, awaited).await) };
         let frames = race(arrivals, async { Err(self.find_fault(&leg.senders).await) }).await?;
         // The last worker to reach a barrier has all the others to wake, at a system call each. So those that are awake help.
-        if let [direct] = &*self.legs {
+        if let [direct] = &*self.routes.ordinary {
             self.wake(&direct.receivers);
         }
         self.waited += self.host.runtime.now() - began;
+        if let Some(waited) = waited {
+            *waited += self.lateness.note_leg(began, is_sender, &frames);
+        }
         gathered.messages.reserve(frames.len());
         for (sender, frame) in frames {
             if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
-            gathered.merge_encoded(&frame)?;
+            gathered.merge_encoded(&frame.contents)?;
         }
         if gathered.messages.iter().any(|message| !self.epoch.has_rank(message.from)) {
             return Err(EpochError::Inconsistent("a message from nobody"));
@@ -303,8 +365,14 @@ impl Peers {
         Ok(gathered)
     }
 
-    fn send<'a>(&mut self, to: Rank, sums: &Aggregates, messages: impl Iterator<Item = &'a Message> + Clone) {
-        let frame = frame::encode_frame(self.hop, self.rank, sums, messages.clone());
+    fn send<'a>(
+        &mut self,
+        to: Rank,
+        timing: Timing,
+        sums: &Aggregates,
+        messages: impl Iterator<Item = &'a Message> + Clone,
+    ) {
+        let frame = frame::encode_frame(self.hop, self.rank, timing, sums, messages.clone());
         let mut overhead = frame.len();
         for message in messages {
             self.bytes_sent[message.channel.traffic() as usize] += message.body.len() as u64;
@@ -370,8 +438,25 @@ impl Peers {
     }
 }
 
-fn in_ranks(legs: Vec<Leg>, epoch: &Epoch) -> Arc<[Leg]> {
-    legs.into_iter().map(|leg| leg.in_ranks(epoch)).collect()
+/// The legs of one exchange's instalments.
+struct Way {
+    legs: Arc<[Leg]>,
+    /// Other legs for the first.
+    first: Option<(Arc<[Leg]>, First)>,
+    is_by_leader: bool,
+    instalments_at_once: usize,
+}
+
+enum First {
+    /// It has only the outboxes that are small.
+    Shortcut,
+    FromLeader,
+}
+
+impl Way {
+    fn over(legs: &Arc<[Leg]>) -> Self {
+        Self { legs: Arc::clone(legs), first: None, is_by_leader: false, instalments_at_once: 1 }
+    }
 }
 
 #[cfg(test)]
@@ -429,6 +514,27 @@ mod tests {
             Ok(inbox.messages(Channel::Updates).count() > 30 && peers.bytes_sent(Traffic::Updates) < 200_000)
         });
         assert_eq!(outcome.unwrap(), [true; 3]);
+    }
+
+    #[test]
+    fn only_the_leader_waits_for_what_it_is_told_and_its_answer_reaches_all_in_instalments() {
+        for (route, workers) in itertools::iproduct!([Route::Auto, Route::Relays], [1, 3, 11, 70]) {
+            let limits = Limits { instalment_bytes_max: 40, ..Limits::default() };
+            let outcome = in_memory(workers, Settings { route, limits, ..Settings::default() }, async |mut peers| {
+                let (mut outbox, runtime) = (Outbox::default(), Arc::clone(&peers.host().runtime));
+                outbox.add([1_u64, 0, 0]);
+                runtime.sleep(Duration::from_millis(if peers.rank() == 1 { 100 } else { 0 })).await;
+                let told = peers.tell_leader(outbox).await?.map(|inbox| inbox.sum::<[u64; 3]>()[0]);
+                assert_eq!(told, peers.is_leader().then_some(workers as u64));
+                let (has_waited, mut buffers) = (!peers.waited().is_zero(), SendBuffers::default());
+                (0..workers).filter(|_| peers.is_leader()).for_each(|to| buffers.write(to, &[to; 9]));
+                let inbox = peers.exchange_by_leader(Outbox::of(Channel::Updates, buffers)).await?;
+                assert!(inbox.items(Channel::Updates).eq([Ok((0, [peers.rank(); 9]))]));
+                Ok(has_waited)
+            });
+            // Besides the leader, only the late worker's relay waits.
+            assert!(outcome.unwrap().into_iter().filter(|&has_waited| has_waited).count() <= 2);
+        }
     }
 
     #[test]

@@ -283,6 +283,10 @@ impl Core for LanesCore {
         false
     }
 
+    fn prepare_migration(&mut self, peers: &Peers, step: MigrationStep<'_>) -> bool {
+        self.migrator.prepare(peers, step)
+    }
+
     async fn migrate(&mut self, peers: &mut Peers, step: MigrationStep<'_>) -> Result<&Migration, EpochError> {
         self.migration = self.migrator.step(peers, &mut self.shard, &mut self.programs, step).await?;
         self.upkeep.serve(self.shard.store_mut());

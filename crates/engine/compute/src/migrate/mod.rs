@@ -72,6 +72,8 @@ pub struct Migrator<S: Movable = Shard> {
     /// Set on every worker while any is draining. The policy rests meanwhile.
     evacuation: Option<Evacuation>,
     state: State,
+    /// What the next step is to do, if that has been decided ahead of it.
+    next: Option<Next>,
     /// How many vertices have left this worker in this epoch.
     departures: u64,
     settled_departures: u64,
@@ -85,6 +87,14 @@ enum State {
     Migrating,
     /// It had settled, or had never been asked, but has not seen the graph since a full run or a compaction.
     Undecided,
+}
+
+#[derive(Clone, Copy)]
+enum Next {
+    Evacuate,
+    Rebuild,
+    Negotiate,
+    Rest { was_settled: bool },
 }
 
 /// What one migration step did. The next superstep publishes it.
@@ -140,6 +150,7 @@ impl<S: Movable> Migrator<S> {
             rebuilder: Rebuilder::default(),
             evacuation: None,
             state: State::Undecided,
+            next: None,
             departures: 0,
             settled_departures: 0,
         }
@@ -153,6 +164,7 @@ impl<S: Movable> Migrator<S> {
     /// Follows a change of term, with a new policy if workers have joined or left. A plan is dropped, since each home
     /// has a part of it.
     pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<S::Graph>>) {
+        self.next = None;
         self.rebuilder.abandon();
         if epoch.term.has_new_members() {
             self.policy = make_policy();
@@ -172,7 +184,7 @@ impl<S: Movable> Migrator<S> {
     /// Forgets the moves since then, and starts again with a new policy and no plan. Workers may have stopped at different
     /// points of a step, so every one must do it.
     pub fn undo(&mut self, policy: Box<dyn Policy<S::Graph>>) {
-        self.departures = self.settled_departures;
+        (self.departures, self.next) = (self.settled_departures, None);
         self.policy = policy;
         self.rebuilder.restart();
         self.state = State::Undecided;
@@ -243,6 +255,27 @@ impl<S: Movable> Migrator<S> {
         outbox.add(Moves(self.departures));
     }
 
+    /// Asks the policy ahead of [`Migrator::step`], which must follow. Returns whether that will make any exchange.
+    pub fn prepare(&mut self, peers: &Peers, step: MigrationStep<'_>) -> bool {
+        self.next = Some(self.decide(peers, step));
+        !self.is_settled()
+    }
+
+    fn decide(&mut self, peers: &Peers, step: MigrationStep<'_>) -> Next {
+        let was_settled = self.is_settled();
+        self.state = State::Migrating;
+        if self.evacuation.is_some() {
+            Next::Evacuate
+        } else if self.rebuilder.wants_step(peers, step) {
+            Next::Rebuild
+        } else if self.policy.wants_step(step.loads) {
+            Next::Negotiate
+        } else {
+            self.state = State::Settled;
+            Next::Rest { was_settled }
+        }
+    }
+
     /// Asks the policy, and makes the moves that it offers and others grant. The shard must have been committed.
     pub async fn step(
         &mut self,
@@ -251,23 +284,20 @@ impl<S: Movable> Migrator<S> {
         programs: &mut S::Programs,
         step: MigrationStep<'_>,
     ) -> Result<Migration, EpochError> {
-        let moves = if let Some(evacuation) = &mut self.evacuation {
-            self.state = State::Migrating;
-            let Some(moves) = evacuate(evacuation, peers, shard.graph(), step).await? else {
-                return Ok(Migration::default());
-            };
-            Some(moves)
-        } else if self.rebuilder.wants_step(peers, step) {
-            self.state = State::Migrating;
-            self.policy.forget_slots();
-            self.rebuilder.step(peers, shard, step).await?
-        } else {
-            let was_settled = self.is_settled();
-            self.state = if self.policy.wants_step(step.loads) { State::Migrating } else { State::Settled };
-            if self.is_settled() {
-                return Ok(Migration { is_at_work: !was_settled, ..Migration::default() });
+        let moves = match self.next.take().unwrap_or_else(|| self.decide(peers, step)) {
+            Next::Evacuate => {
+                let evacuation = self.evacuation.as_mut().expect("it was there when that was decided");
+                let Some(moves) = evacuate(evacuation, peers, shard.graph(), step).await? else {
+                    return Ok(Migration::default());
+                };
+                Some(moves)
             }
-            self.negotiate(peers, shard.graph(), step).await?
+            Next::Rebuild => {
+                self.policy.forget_slots();
+                self.rebuilder.step(peers, shard, step).await?
+            }
+            Next::Negotiate => self.negotiate(peers, shard.graph(), step).await?,
+            Next::Rest { was_settled } => return Ok(Migration { is_at_work: !was_settled, ..Migration::default() }),
         };
         let Some(moves) = moves else {
             return Ok(Migration { is_at_work: true, ..Migration::default() });

@@ -38,7 +38,7 @@ use crate::rounds::{Publication, slice_vertices};
 ///     let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 1, ..Stamp::default() };
 ///     let summary = Summary { stamp, ..Summary::default() };
 ///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
-///     publisher.await_staged(&mut peers, &staged).await?;
+///     publisher.report_staged(&mut peers, &staged).await?;
 ///     publisher.complete(&mut peers, staged).await?;
 ///     Ok(versions.after(0).await.get(7).is_some())
 /// })?;
@@ -228,16 +228,17 @@ impl Publisher {
         Some(digests)
     }
 
-    /// Waits until every worker has staged its results, and checks that they cover the vertices and nothing else.
+    /// Tells the leader that this worker has staged its results. The leader waits until all have, and checks that they cover
+    /// the vertices and nothing else. The others know of that only after the next exchange.
     ///
-    /// At a meeting it returns the digest of all workers' results, and otherwise 0.
-    pub async fn await_staged(&self, peers: &mut Peers, staged: &Published) -> Result<u64, EpochError> {
+    /// At a meeting it gives the leader the digest of all workers' results. Otherwise it returns 0.
+    pub async fn report_staged(&self, peers: &mut Peers, staged: &Published) -> Result<u64, EpochError> {
         let mut barrier = Outbox::default();
         barrier.add(Rows(self.table.index().used_count() as u64));
         if staged.summary.is_meeting {
             barrier.add(ResultsDigest(self.table.digest()));
         }
-        let sums = peers.exchange_by_leader(barrier).await?;
+        let Some(sums) = peers.tell_leader(barrier).await? else { return Ok(0) };
         let Rows(rows) = sums.sum();
         if rows != staged.summary.stamp.vertices * peers.epoch().result_copies() as u64 {
             return Err(EpochError::Inconsistent("the results do not cover the vertices"));
@@ -322,7 +323,7 @@ mod tests {
                 let stamp = Stamp { superstep, cutoff: superstep, vertices, ..Stamp::default() };
                 let staged = stage((&mut peers, &mut shard, &mut publisher), change, stamp).await?;
                 assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
-                publisher.await_staged(&mut peers, &staged).await?;
+                publisher.report_staged(&mut peers, &staged).await?;
                 assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
                 publisher.complete(&mut peers, staged).await?;
                 seen.push(versions.after(superstep - 1).await);
@@ -389,7 +390,10 @@ mod tests {
             let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
             let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2, ..Stamp::default() };
             let staged = stage((&mut peers, &mut shard, &mut publisher), Change::Flag(7), stamp).await?;
-            assert!(publisher.await_staged(&mut peers, &staged).await.is_err());
+            match publisher.report_staged(&mut peers, &staged).await {
+                Ok(_) => assert!(!peers.is_leader() && publisher.complete(&mut peers, staged).await.is_err()),
+                Err(_) => assert!(peers.is_leader()),
+            }
             Ok(versions.cutoff())
         });
         assert_eq!(cutoffs.unwrap(), [None; 2]);

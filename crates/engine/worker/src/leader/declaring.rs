@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::channel::oneshot;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::LogCheck;
@@ -58,14 +59,16 @@ impl PendingRecord {
         })
     }
 
-    /// Starts to log a superstep's completion, as soon as its declaration is logged.
+    /// Starts to log a superstep's completion, as soon as its declaration is logged. Once it has been read back,
+    /// `logged` is called.
     pub(super) fn completion(
         control: &Control,
         record: ControlRecord,
         declaration: Self,
         pairing: Option<Rendezvous>,
+        logged: impl FnOnce() + Send + 'static,
     ) -> Self {
-        Self::spawn(control, complete(control.clone(), record, declaration, pairing))
+        Self::spawn(control, complete(control.clone(), record, declaration, pairing).map_ok(|()| logged()))
     }
 
     /// Waits until the record has been read back.
@@ -142,7 +145,7 @@ mod tests {
                 completing.await;
                 Ok(())
             });
-            let _completion = PendingRecord::completion(&control, ControlRecord::Marker, previous, Some(first));
+            let _completion = PendingRecord::completion(&control, ControlRecord::Marker, previous, Some(first), || ());
             let declaring = async {
                 runtime.sleep(Duration::from_millis(declared_ms)).await;
                 PendingRecord::declaration(

@@ -198,15 +198,18 @@ impl Leader {
 
     /// Whether the next superstep is certain to begin, and may do so while this one is being logged as complete.
     ///
-    /// A pin and a new term need a complete superstep. Among replicas, the control log tells gateways only of the one
-    /// that is ahead, so they would hear late of the others.
+    /// A pin, a new term and the report of a meeting need a complete superstep.
     pub(crate) fn may_overlap(&self, plan: &SuperstepPlan) -> bool {
-        let is_ordinary = plan.pins.is_empty() && plan.amendment.is_none() && self.epoch.replicas == 1;
+        let is_reported = plan.is_meeting && self.epoch.replicas > 1;
+        let is_ordinary = plan.pins.is_empty() && plan.amendment.is_none() && !is_reported;
         is_ordinary && matches!(self.applier.await_record().now_or_never(), Some(Ok(())))
     }
 
     /// Starts to log that every worker has staged the confirmed superstep.
-    pub fn begin_completion(&mut self) {
+    ///
+    /// Another thread calls `announce` as soon as that has been read back with no later claim or repair. Among replicas,
+    /// the control log tells gateways only of the one that is ahead, so they would otherwise hear late of the others.
+    pub fn begin_completion(&mut self, announce: impl FnOnce() + Send + 'static) {
         assert!(self.completing.is_none(), "only one superstep is staged at a time");
         let record = ControlRecord::Complete {
             epoch: self.epoch.number,
@@ -216,7 +219,13 @@ impl Leader {
         let declaration = self.declaring.take().expect(DECLARED);
         let pairing;
         (pairing, self.pairing) = self.has_batch().then(Rendezvous::pair).unzip();
-        self.completing = Some(PendingRecord::completion(&self.control, record, declaration, pairing));
+        let (control, epoch) = (self.control.clone(), Arc::clone(&self.epoch));
+        let logged = move || {
+            if !control.read(|state| state.has_superseded(&epoch) || state.has_repaired(&epoch)) {
+                announce();
+            }
+        };
+        self.completing = Some(PendingRecord::completion(&self.control, record, declaration, pairing, logged));
     }
 
     /// Waits until any completion that was begun has been read back with no later claim before it.

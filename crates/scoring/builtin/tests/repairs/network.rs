@@ -65,7 +65,7 @@ impl Network for Link {
 #[async_trait]
 impl Service for Link {
     fn receive(&self, message: Bytes) {
-        self.mailbox.receive(&message);
+        self.mailbox.receive(&message, Default::default());
     }
 
     async fn answer(&self, _: Bytes) -> Bytes {

@@ -278,5 +278,6 @@ fn describe_worker(epoch: &Epoch, rank: Rank, report: &WorkerReport) -> WorkerSt
         mirrors: report.share.mirrors,
         resident_bytes: report.resident_mebibytes << 20,
         busy_ms: report.busy_milliseconds,
+        late_ms: report.late_milliseconds,
     }
 }

@@ -25,6 +25,8 @@ pub struct WorkerReport {
     pub marks: u64,
     /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
     pub busy_milliseconds: u64,
+    /// How long others have waited in this epoch because it came last to an exchange, counted from when half had come.
+    pub late_milliseconds: u64,
     /// The tokens that have set most of its marks: [the hash](tidewater_model::MarkNote::token_hash) of each, and its count.
     pub most_marks: [(u64, u64); 4],
     /// What its programs keep for each vertex or mirror.

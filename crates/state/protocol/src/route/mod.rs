@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
-use self::host_groups::HostGroups;
+pub use self::host_groups::HostGroups;
 use crate::epoch::{Epoch, Member};
 use crate::limits::route::{BULK_DIRECT_WORKERS_MAX, DIRECT_WORKERS_MAX, GRID_WORKERS_MAX, SHARED_DIRECT_WORKERS_MAX};
 
@@ -47,25 +47,30 @@ pub struct Leg {
 }
 
 impl Route {
-    /// The most legs that any route has.
-    pub const LEGS_MAX: u64 = 3;
+    /// The most legs that any exchange has.
+    pub const LEGS_MAX: u64 = 4;
 
     /// The route for large messages among so many workers.
     pub fn for_bulk(self, workers: usize) -> Self {
         if self == Self::Auto && workers <= BULK_DIRECT_WORKERS_MAX { Self::Direct } else { self }
     }
 
-    /// The legs of one exchange, for the worker of this rank.
-    pub fn legs(self, members: &[Member], rank: Rank) -> Vec<Leg> {
-        let count = members.len();
+    /// What `Auto` comes to for these workers.
+    pub fn resolve(self, members: &[Member], groups: &HostGroups) -> Self {
         match self {
-            Self::Auto if count <= DIRECT_WORKERS_MAX || are_frames_cheap(members) => Self::Direct.legs(members, rank),
-            Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => {
-                Self::Grid.legs(members, rank)
-            }
-            Self::Direct => vec![Leg::new(count, Some, 0..count)],
-            Self::Grid => grid(&HostGroups::new(members), rank),
-            Self::Auto | Self::Relays => relays(&HostGroups::new(members), rank),
+            Self::Auto if members.len() <= DIRECT_WORKERS_MAX || are_frames_cheap(members) => Self::Direct,
+            Self::Auto if members.len() <= GRID_WORKERS_MAX && !groups.are_machines() => Self::Grid,
+            Self::Auto => Self::Relays,
+            chosen => chosen,
+        }
+    }
+
+    /// The legs of one exchange, for the worker of this rank.
+    pub fn legs(self, members: &[Member], groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+        match self.resolve(members, groups) {
+            Self::Direct => vec![Leg::new(members.len(), Some, 0..members.len())],
+            Self::Grid => grid(groups, rank),
+            Self::Auto | Self::Relays => relays(groups, rank),
         }
     }
 
@@ -78,13 +83,20 @@ impl Route {
     }
 
     /// The legs for an exchange in which workers other than the leader have only sums to give.
-    pub fn legs_by_leader(self, members: &[Member], rank: Rank) -> Vec<Leg> {
-        let is_star = match self {
-            Self::Auto => STAR_WORKERS.contains(&members.len()),
-            Self::Direct => false,
-            Self::Grid | Self::Relays => members.len() <= *STAR_WORKERS.end(),
-        };
-        if is_star { star(members.len(), rank) } else { self.legs(members, rank) }
+    pub fn legs_by_leader(self, members: &[Member], groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+        match self == Self::Direct || (self == Self::Auto && members.len() < *STAR_WORKERS.start()) {
+            true => Self::Direct.legs(members, groups, rank),
+            false => self.legs_to_leader_and_back(groups, rank),
+        }
+    }
+
+    /// The first half of these legs bring everything to the leader, and the second half bring it from there.
+    pub fn legs_to_leader_and_back(self, groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+        let count = groups.worker_count();
+        match self == Self::Relays || (self != Self::Direct && count > *STAR_WORKERS.end()) {
+            true => tree(groups, rank),
+            false => star(count, rank),
+        }
     }
 }
 
@@ -145,14 +157,32 @@ fn star(count: usize, rank: Rank) -> Vec<Leg> {
     ]
 }
 
+/// The same by way of one relay in each group.
+fn tree(groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+    let (count, own) = (groups.worker_count(), groups.of(rank));
+    let relay = |group| groups.relay(group, 0);
+    let (is_leader, is_relay, workers) = (rank == Epoch::LEADER, rank == relay(own), groups.workers(own));
+    // What the leader has to send stays with it on the way there.
+    let first_stop = |worker| if worker == Epoch::LEADER { worker } else { relay(own) };
+    let relays = (0..groups.count()).map(relay).filter(|&relay| relay != Epoch::LEADER);
+    let gathered = std::iter::once(Epoch::LEADER).chain(relays).filter(|_| is_leader);
+    vec![
+        Leg::new(count, |_| Some(first_stop(rank)), workers.clone().filter(|&worker| first_stop(worker) == rank)),
+        Leg::new(count, |_| (is_relay || is_leader).then_some(Epoch::LEADER), gathered),
+        Leg::new(count, |to| is_leader.then(|| relay(groups.of(to))), is_relay.then_some(Epoch::LEADER).into_iter()),
+        Leg::new(count, |to| (is_relay && workers.contains(&to)).then_some(to), std::iter::once(relay(own))),
+    ]
+}
+
 fn relays(groups: &HostGroups, rank: Rank) -> Vec<Leg> {
     let (count, own) = (groups.worker_count(), groups.of(rank));
-    let (is_relay, group_members) = (groups.relays(own).any(|relay| relay == rank), groups.workers(own));
+    let (is_relay, group_members) = (groups.relays(own).contains(&rank), groups.workers(own));
+    let last_stops = groups.relays(own).iter().copied();
     let counterpart = |other| (groups.relay(own, other) == rank).then(|| groups.relay(other, own));
     vec![
         Leg::new(count, |to| Some(groups.relay(own, groups.of(to))), group_members.clone().filter(|_| is_relay)),
         Leg::new(count, |to| counterpart(groups.of(to)), (0..groups.count()).filter_map(counterpart)),
-        Leg::new(count, |to| (is_relay && group_members.contains(&to)).then_some(to), groups.relays(own)),
+        Leg::new(count, |to| (is_relay && group_members.contains(&to)).then_some(to), last_stops),
     ]
 }
 
@@ -170,11 +200,20 @@ mod tests {
             machines in prop_oneof![vec(1..3_usize, 1..40), vec(1..12_usize, 1..12), vec(1..70_usize, 1..3)],
             route in prop::sample::select(&[Route::Direct, Route::Grid, Route::Relays]),
             is_by_leader: bool,
+            replaced in vec(any::<[prop::sample::Index; 2]>(), 0..5),
         ) {
             let members = members(&machines);
+            let mut groups = HostGroups::new(&members);
+            for [relay, substitute] in replaced {
+                let relay = *relay.get(&Vec::from_iter(groups.all_relays()));
+                let substitutes = Vec::from_iter(groups.substitutes(relay));
+                if !substitutes.is_empty() {
+                    groups.replace(relay, *substitute.get(&substitutes));
+                }
+            }
             let everyone: Vec<Rank> = (0..members.len()).collect();
             let legs_of = if is_by_leader { Route::legs_by_leader } else { Route::legs };
-            let legs: Vec<Vec<Leg>> = everyone.iter().map(|&rank| legs_of(route, &members, rank)).collect();
+            let legs: Vec<Vec<Leg>> = everyone.iter().map(|&rank| legs_of(route, &members, &groups, rank)).collect();
             let numbers = 0..legs[0].len();
             for &from in &everyone {
                 let onward = |stops: Vec<Rank>, leg: usize| {
@@ -203,7 +242,10 @@ mod tests {
             let at = |(rank, member)| Member { address: format!("10.0.0.{}:{rank}", rank % hosts).into(), ..member };
             Vec::from_iter(members(&vec![1; count]).into_iter().enumerate().map(at))
         };
-        let legs = |(count, hosts)| Route::Auto.legs(&on_hosts(count, hosts), 0).len();
+        let legs = |(count, hosts)| {
+            let members = on_hosts(count, hosts);
+            Route::Auto.legs(&members, &HostGroups::new(&members), 0).len()
+        };
         assert_eq!([(20, 1), (20, 2), (33, 1)].map(legs), [1, 2, 3]);
         assert_eq!([1, 2].map(|hosts| Route::Auto.shortcut(&on_hosts(12, hosts), 0).is_some()), [false, true]);
     }
@@ -211,8 +253,9 @@ mod tests {
     #[test]
     fn relays_send_one_frame_for_each_pair_of_machines() {
         let members = members(&[14; 42]);
+        let groups = HostGroups::new(&members);
         let crossing = |rank: Rank| {
-            let receivers = Route::Relays.legs(&members, rank).into_iter().flat_map(|leg| leg.receivers);
+            let receivers = Route::Relays.legs(&members, &groups, rank).into_iter().flat_map(|leg| leg.receivers);
             receivers.filter(|&receiver| members[receiver].machine != members[rank].machine).count()
         };
         assert_eq!((0..members.len()).map(crossing).sum::<usize>(), 42 * 41);

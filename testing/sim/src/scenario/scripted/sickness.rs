@@ -154,7 +154,9 @@ pub(crate) async fn slow_link(load: &Load) -> Verdict {
     let workers = cluster.workers();
     // A route uses only some of the links.
     let sender = rng.usize(..before.members.len());
-    let receivers = before.settings.route.legs(&before.members, sender).into_iter().flat_map(|leg| leg.receivers);
+    let groups = tidewater_protocol::route::HostGroups::new(&before.members);
+    let receivers =
+        before.settings.route.legs(&before.members, &groups, sender).into_iter().flat_map(|leg| leg.receivers);
     let receiver = any(&Vec::from_iter(receivers.filter(|&rank| rank != sender)), &mut rng);
     let node_of = |rank| workers.iter().copied().find(|&node| name(node) == before.member(rank).name);
     let ends = [sender, receiver].map(|rank| node_of(rank).expect("every member is a worker"));
