@@ -26,7 +26,7 @@ use self::pair_table::PairTable;
 use super::adoption::StateDigest;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 
-/// How many uses were reported in one exchange.
+/// How many uses that may need an answer were reported in one exchange.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ReportedUses(pub u64);

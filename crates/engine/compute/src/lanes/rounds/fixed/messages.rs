@@ -42,6 +42,7 @@ pub(super) struct Sent {
     pub votes: SendBuffers,
     pub backfills: Backfills,
     pub uses: SendBuffers,
+    /// How many of those may change what some vertex sees.
     pub use_count: u64,
     pub members: SendBuffers,
     pub leavers: SendBuffers,

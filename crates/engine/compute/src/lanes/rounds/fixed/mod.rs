@@ -54,7 +54,7 @@ use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::lanes::apply::{Changes, Shard};
 use crate::lanes::common::Recount;
 use crate::rounds::groups::{Groups, MemberChange};
-use crate::rounds::handsets::{self, Handsets, Use};
+use crate::rounds::handsets::{self, Handsets, ReportedUses, Use};
 use crate::rounds::publication::PublicationWriter;
 use crate::rounds::scatter::TotalsChange;
 use crate::rounds::tally::Tallies;
@@ -209,6 +209,10 @@ impl<P: Program> Fixed<P> {
             self.absorb_edits(&mirrored, (store, changes), inbox)?;
         }
 
+        if inbox.sum::<ReportedUses>().0 == 0 {
+            self.store_uses(inbox)?;
+        }
+
         let change = self.add_to_totals(round, inbox);
         self.is_dense |= change != Totals::default() || is_dense(mirrored.len(), store.slot_count() as usize);
 
@@ -264,6 +268,15 @@ impl<P: Program> Fixed<P> {
     fn uses(&self, inbox: &Inbox) -> Result<Post<Use>, EpochError> {
         let Rules { number, layout, .. } = self.rules;
         deliver(inbox, Channel::HandsetUses(number), &self.lanes, |it: &Use| layout.lane_of_id(it.handset))
+    }
+
+    /// Takes in uses of handsets that need no answers.
+    fn store_uses(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        if inbox.bytes(Channel::HandsetUses(self.rules.number)) > 0 {
+            let uses = self.uses(inbox)?;
+            runner(&self.lanes, uses.len()).each(&mut self.parts, |lane, part| part.store_uses(uses.to(lane)));
+        }
+        Ok(())
     }
 
     fn other_users(&self, inbox: &Inbox) -> Result<Post<handsets::Notice>, EpochError> {
@@ -462,8 +475,7 @@ impl<P: Program> Computation for Fixed<P> {
 
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.absorb_totals(inbox)?;
-        let uses = self.uses(inbox)?;
-        runner(&self.lanes, uses.len()).each(&mut self.parts, |lane, part| part.store_uses(uses.to(lane)));
+        self.store_uses(inbox)?;
         self.absorb_members(inbox, false)
     }
 

@@ -141,10 +141,15 @@ impl<P: Program> Part<P> {
             third.filter(is_walked).into_iter().for_each(|change| router.fetch(change.slot));
             let Some(change @ &Changed { slot, old, new }) = now else { continue };
             scatter.replace_totals(round, old.map_or([0; 2], |old| program.totals(old)), program.totals(new));
-            if round + 1 == rules.rounds && handsets.is_some() {
+            if let Some(handsets) = handsets.as_ref().filter(|_| round + 1 == rules.rounds) {
                 let is_suspect = program.is_suspect(new);
                 if is_suspect != old.is_some_and(|old| program.is_suspect(old)) {
+                    let use_count = sent.use_count;
                     report_uses(rules, slot, lane, is_suspect, sent);
+                    // The homes must know, but have nobody to tell. That usually spares the superstep an exchange.
+                    if !is_full_run && handsets.others(lane.id(slot)).next().is_none() {
+                        sent.use_count = use_count;
+                    }
                 }
             }
             // A mirror must be loud when its original is, so no other value passes for zero.
