@@ -113,6 +113,10 @@ pub(crate) mod rounds_programs {
     pub(crate) const PROBES_PER_END_MIN: u64 = 256;
     /// Each round of a full run has at most this many slices,
     pub(crate) const SLICES_MAX: usize = 16;
+    /// On lanes a slice may be as large as so many instalments of an exchange,
+    pub(crate) const SLICE_INSTALMENTS_MAX: usize = 8;
+    /// if that is at most one part in so many of the memory that the worker has left.
+    pub(crate) const ROOM_PER_SLICE_BYTE: usize = 8;
 }
 
 pub(crate) mod directory {

@@ -180,7 +180,11 @@ impl Publisher {
         drop(inbox);
 
         let vertices_each = (vertices as usize).div_ceil(peers.worker_count()).max(1);
-        for slices_left in (1..=vertices_each.div_ceil(slice_vertices(vertices_each, peers))).rev() {
+        // A row and its copy are far smaller than what computing a vertex takes.
+        let copies_bytes =
+            2 * self.table.layout().schemas.iter().map(|it| size_of::<VertexId>() + it.row_bytes()).sum::<usize>();
+        let fitting = peers.epoch().settings.limits.instalment_bytes_max / 4 / copies_bytes.max(1);
+        for slices_left in (1..=vertices_each.div_ceil(slice_vertices(vertices_each, peers).max(fitting))).rev() {
             let mut outbox = Outbox::default();
             for ((rows, schema), number) in rows.iter_mut().zip(&self.table.layout().schemas).zip(0..) {
                 let row_bytes = size_of::<VertexId>() + schema.row_bytes();

@@ -76,7 +76,7 @@ pub use self::catalog::Catalog;
 pub use self::handsets::HandsetUsers;
 use self::open_ended::Effort;
 pub use self::programs::Programs;
-pub(crate) use self::programs::{Waiting, slice_vertices};
+pub(crate) use self::programs::{Waiting, roomy_slice_vertices, slice_vertices};
 pub use self::publication::{Publication, RankChange};
 use crate::exchange::{Inbox, Outbox, Peers};
 

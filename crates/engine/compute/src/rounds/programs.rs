@@ -24,7 +24,7 @@ use super::publication::Publication;
 use super::watch::Computations;
 use super::{Computation, Slice};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::limits::rounds_programs::SLICES_MAX;
+use crate::limits::rounds_programs::{ROOM_PER_SLICE_BYTE, SLICE_INSTALMENTS_MAX, SLICES_MAX};
 use crate::rounds::hubs;
 use crate::shard::Shard;
 
@@ -348,6 +348,13 @@ impl Programs {
 /// How many of a worker's vertices make one slice of a full run.
 pub(crate) fn slice_vertices(vertices: usize, peers: &Peers) -> usize {
     vertices.div_ceil(SLICES_MAX).max(peers.epoch().settings.limits.instalment_bytes_max.div_ceil(SLICE_VERTEX_BYTES))
+}
+
+/// The same where workers need not agree on it. Every slice is a barrier, so one with memory to spare takes more at once.
+pub(crate) fn roomy_slice_vertices(vertices: usize, peers: &Peers) -> usize {
+    let bytes = peers.epoch().settings.limits.instalment_bytes_max.saturating_mul(SLICE_INSTALMENTS_MAX);
+    let room = peers.memory().room_bytes().map_or(usize::MAX, |room| room as usize / ROOM_PER_SLICE_BYTE);
+    slice_vertices(vertices, peers).max(bytes.min(room) / SLICE_VERTEX_BYTES)
 }
 
 /// Tells the homes of the vertices of which nothing is left.

@@ -24,7 +24,7 @@ use crate::rounds::handsets::ReportedUses;
 use crate::rounds::hubs::Demotions;
 use crate::rounds::open_ended::{Allowance, Effort};
 use crate::rounds::watch::Computations;
-use crate::rounds::{Catalog, HandsetUsers, Publication, Waiting, slice_vertices};
+use crate::rounds::{Catalog, HandsetUsers, Publication, Waiting, roomy_slice_vertices, slice_vertices};
 use crate::sorting::staged;
 
 /// Every program's state on one worker. The default has no programs.
@@ -228,7 +228,7 @@ impl Programs {
     async fn run_in_slices(&mut self, is_refill: bool, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
         let lanes = peers.lanes().clone();
         let slots = shard.store().lanes().iter().map(|lane| lane.heads().len()).max().unwrap_or(0);
-        let length = slice_vertices(slots * lanes.count(), peers).div_ceil(lanes.count());
+        let length = roomy_slice_vertices(slots * lanes.count(), peers).div_ceil(lanes.count());
         for round in 0..=self.last_round() {
             for start in (0..).step_by(length) {
                 let (step, mut outbox) =
