@@ -67,18 +67,30 @@ impl Store {
         }
     }
 
-    /// Does that until a future completes. They get one serving first, so that a worker which never waits serves too.
+    /// Does that while a future waits, so that they hold up neither its frames nor what follows it. If they have long had
+    /// nothing they get one serving first, so that a worker which never waits serves too.
     pub async fn serving<T>(&self, future: impl Future<Output = T>) -> T {
-        race(self.serve_shares().map(|never| match never {}), future).await
+        let is_starved =
+            |pace: &Pace| *pace.served_until.lock() + ALLOWANCE_MAX * TIME_PER_SERVING < pace.runtime.now();
+        if self.snapshots.pace.as_ref().is_some_and(is_starved) {
+            self.serve_if_due(1);
+        }
+        race(future, self.serve_shares().map(|never| match never {})).await
     }
 
     /// Waits for readers, and serves them once, for a thread that has nothing else to do. Whatever this is raced with is
-    /// polled first, so readers get nothing from it while the next superstep is waiting.
+    /// polled first, so readers get nothing from it while the next superstep is waiting. It uses up what has been kept
+    /// for them, or each worker would hold up that superstep by its whole allowance, one after another.
     pub async fn serve_while_idle(&mut self) {
         give_way().await;
         self.wait_for_readers().await;
         self.release_copies();
+        let began = self.snapshots.pace.as_ref().map(|pace| (pace, pace.runtime.now()));
         self.serve(SERVING_WORK);
+        if let Some((Pace { runtime, served_until }, began)) = began {
+            let mut served_until = served_until.lock();
+            *served_until = (began + (runtime.now() - began) * TIME_PER_SERVING).max(*served_until);
+        }
     }
 }
 
