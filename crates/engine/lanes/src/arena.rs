@@ -16,6 +16,8 @@ const MARGIN_WORDS: usize = 16;
 const SEGMENT_BYTES_MIN: usize = 1 << 10;
 /// Less waste than this is not worth a pass over the heads.
 const WASTE_BYTES_MIN: usize = 16 << 10;
+/// An arena that grows by so much in two supersteps is being loaded.
+const FILLING_BYTES_MIN: usize = 128 << 10;
 
 pub(crate) struct Arena<T: Pod> {
     /// One that has gone back is empty, and its number is used again.
@@ -30,6 +32,8 @@ pub(crate) struct Arena<T: Pod> {
     live_words: usize,
     /// What owners have given back since that was last asked.
     given_words: usize,
+    /// What has been cut from segments since then, and in the time before.
+    cut_words: [usize; 2],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -51,6 +55,7 @@ impl<T: Pod> Arena<T> {
             total_words: 0,
             live_words: 0,
             given_words: 0,
+            cut_words: [0; 2],
         }
     }
 
@@ -132,6 +137,7 @@ impl<T: Pod> Arena<T> {
 
     /// How much has been given back since the last call.
     pub(crate) fn take_given_bytes(&mut self) -> usize {
+        self.cut_words = [0, self.cut_words[0]];
         std::mem::take(&mut self.given_words) * size_of::<T>()
     }
 
@@ -194,6 +200,7 @@ impl<T: Pod> Arena<T> {
             self.open_segment(words);
         }
         self.open_words += words;
+        self.cut_words[0] += words;
         (self.open * Self::SEGMENT_WORDS_MAX + self.open_words - words) as Address
     }
 
@@ -207,7 +214,10 @@ impl<T: Pod> Arena<T> {
             self.segments.len() - 1
         });
         assert!(self.open <= Self::split(Address::MAX).0, "a lane holds too much; give the worker more threads");
-        self.segments[self.open] = Region::zeroed_part(words, self.live_bytes() / 2);
+        // The first touch of a huge page holds up a superstep for milliseconds on a virtual machine. So a segment that will
+        // fill slowly gets small pages, which the worker makes a huge one once they are full.
+        let is_filling = self.cut_words.iter().sum::<usize>() * size_of::<T>() >= FILLING_BYTES_MIN;
+        self.segments[self.open] = Region::zeroed_part(words, if is_filling { self.live_bytes() / 2 } else { 0 });
         self.open_words = 0;
         self.total_words += words;
     }
