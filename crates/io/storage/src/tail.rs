@@ -23,8 +23,11 @@ pub(crate) fn follow(mut cursor: impl Cursor) -> Box<dyn LogReader> {
                 Ok(batch) if batch.is_empty() => {}
                 Ok(batch) => drop(sender.blocking_send(Ok(batch))),
                 Err(LogError::Unavailable(reason)) => {
-                    tracing::warn!("waiting for the log: {reason}");
                     std::thread::sleep(std::time::Duration::from_millis(500));
+                    // A conversion moves the log away as soon as it has dropped its readers.
+                    if !sender.is_closed() {
+                        tracing::warn!("waiting for the log: {reason}");
+                    }
                 }
                 // The reader gets the same answer however often it asks.
                 Err(error) => while sender.blocking_send(Err(error.clone())).is_ok() {},
