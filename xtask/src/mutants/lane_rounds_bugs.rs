@@ -84,8 +84,8 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         name: "A handset's home does not hear of a new suspect, on lanes",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/scatter.rs",
-        find: "round + 1 == rules.rounds && handsets.is_some()",
-        replace: "false && handsets.is_some()",
+        find: "|_| round + 1 == rules.rounds",
+        replace: "|_| false",
     },
     Bug {
         name: "A former hub keeps its stale loud bits",
