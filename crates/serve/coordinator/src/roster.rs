@@ -115,8 +115,18 @@ impl<'a> Roster<'a> {
     }
 
     /// The idle workers that could take the places of `lost` members, beside the survivors: well ones of their build, and
-    /// from their zones if another replica has to outlast those. There may be more than are needed.
+    /// from their zones if another replica has to outlast those. Slow ones follow, if the
+    /// graph would not fit without them. There may be more than are needed.
     pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
+        let well = self.stand_ins_at_least(Fitness::Lagging, lost);
+        if self.has_room(self.members().len() - lost.len() + well.len()) {
+            return well;
+        }
+        let slow = self.stand_ins_at_least(Fitness::Slow, lost).into_iter().filter(|it| !well.contains(it));
+        well.iter().cloned().chain(slow).collect()
+    }
+
+    fn stand_ins_at_least(&self, fitness: Fitness, lost: &[Member]) -> Vec<Member> {
         let (detector, replica) = (self.pool.detector(), self.state.replica(self.pool.replica()));
         let is_survivor = |it: &&Heartbeat| self.members().contains(&it.member) && !lost.contains(&it.member);
         let survivors = Vec::from_iter(detector.known().filter(is_survivor));
@@ -132,7 +142,7 @@ impl<'a> Roster<'a> {
             !self.members().contains(member)
                 && !self.state.orders().retired.contains(&member.name)
                 && detector.verdict(&member.name).is_none()
-                && self.pool.fitness(member, self.now) >= Fitness::Lagging
+                && self.pool.fitness(member, self.now) >= fitness
                 && survivors.first().is_some_and(|survivor| survivor.build == worker.build)
                 && (self.target.replicas == 1 || member.zone.as_deref().is_none_or(|zone| own_zones.contains(zone)))
                 && knows_that_it_is_idle(worker)

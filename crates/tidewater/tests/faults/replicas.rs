@@ -26,7 +26,6 @@ fn each_replica_is_harmed_under_the_learned_score() {
     harm_each_replica(SUSPICION);
 }
 
-/// The first spare has been following replica 0. Whichever epoch is the later, some stand-in is called to an older one.
 #[test]
 fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other() {
     let fixture = Fixture::start(&["--workers=3", "--replicas=2", "--core=lanes", "--threads=2", SUSPICION, WINDOW]);
@@ -60,12 +59,15 @@ fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other(
         fixture.end(name, harm);
         assert_refilled(&format!("losing {name}"));
     }
-    let _spare = add_worker_with(&fixture, "spare", &["--spare"]);
-    await_status(&fixture, "the spare", |status| status["left_out"]["spare"] == "standby");
-    for name in ["worker-5", "worker-0"] {
+    let mut spares = Vec::new();
+    for (name, spare) in [("worker-5", "spare-1"), ("worker-0", "spare-0")] {
+        spares.push(add_worker_with(&fixture, spare, &["--spare"]));
+        await_status(&fixture, "the spare", |status| status["left_out"][spare] == "standby");
         let frozen = fixture.node(name);
         frozen.freeze();
         assert_refilled(&format!("freezing {name}"));
+        let status = await_status(&fixture, "a status", |_| true);
+        assert!(status["left_out"][spare].is_null(), "{status}");
         frozen.thaw();
         await_status(&fixture, "it to stand by", |status| status["left_out"][name] == "standby");
     }

@@ -230,6 +230,18 @@ fn no_stand_in_has_another_build_is_retired_or_is_sick() {
 }
 
 #[test]
+fn a_slow_spare_stands_in_only_if_the_graph_would_not_fit_without_it() {
+    for (percent, ranks) in [(30, "a.cd"), (70, "aScd")] {
+        let mut refilling = Refilling::new(1, "a b c d", "S");
+        refilling.scene.worker('a').checks.graph_percent = 4 * percent;
+        refilling.scene.worker('S').checks.processor = SLOW;
+        assert!(refilling.run(15.0).is_empty());
+        refilling.silence("b");
+        assert_eq!(refilling.run(60.0), [ranks]);
+    }
+}
+
+#[test]
 fn one_of_several_replicas_goes_on_without_a_sick_worker() {
     let harms: [fn(&mut CheckResults); 5] = [
         |checks| checks.processor = SLOW,
