@@ -23,6 +23,7 @@ This entry is about the coordinator's half of the remedy: who takes a lost rank,
 | Several replicas | A loss is noticed after `failure_timeout`, with no probes | The other hides the wait. A probe's verdict on a freeze of half a second would cost a refill, and the last replica in step would stall for all of it |
 | Every lost worker is back, or spares can take every rank | At once | |
 | Too few stand-ins, or only some of a machine's workers are back | Wait 5 s while another replica serves. Otherwise wait 0.75 s, and only for a process that has ended | To share a rank costs memory and the placement, and to fill a machine's ranks from two leaves no whole spare |
+| Some are back, too few stand in, and another replica serves | Wait 30 s from the last return | The first version shared the others out at once, as the simulator's `short-replica` showed |
 | The survivors lack the memory, and nobody stands in | They keep their graphs until one comes | |
 | A worker that only its peers cannot reach | It is replaced, if they have kept their graphs | |
 | A shadow, or a disputed replica | A new epoch, as before | Nobody reads it, and operators restart its workers in order to end its epoch |

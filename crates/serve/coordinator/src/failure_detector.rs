@@ -202,6 +202,11 @@ impl FailureDetector {
         workers.clone().filter(|heard| now - heard.since < self.failure_timeout).count() * 2 > workers.count()
     }
 
+    /// How long ago the present run of a worker was first heard.
+    pub(crate) fn known_for(&self, name: &str, now: Duration) -> Option<Duration> {
+        self.heard.get(name).map(|heard| now - heard.since)
+    }
+
     pub(crate) fn has_restarted(&self, member: &Member) -> bool {
         self.latest(&member.name).is_some_and(|heartbeat| heartbeat.member != *member)
     }

@@ -14,6 +14,7 @@ use tidewater_protocol::messages::TermReport;
 use tidewater_protocol::term::Amendment;
 
 use crate::failure_detector::Verdict;
+use crate::limits::membership::STRAGGLERS_WAIT;
 use crate::limits::repairing::{COVERED_RETURN_WAIT, RETURN_WAIT};
 use crate::losses::describe_absent;
 use crate::quarantine::Failure;
@@ -193,9 +194,15 @@ impl<'a> Repairer<'a> {
     /// Whether the lost workers may yet come back, and spare the survivors a share. A machine's workers come back a moment
     /// apart, and should not take up a part of a spare machine meanwhile.
     fn is_worth_waiting(&self, Repair { amendment, lost, .. }: &Repair, waited: Duration) -> bool {
-        let back = lost.iter().filter(|it| amendment.joining.iter().any(|stand_in| stand_in.name == it.name)).count();
+        let is_back = |member: &&Member| amendment.joining.iter().any(|stand_in| stand_in.name == member.name);
+        let back = Vec::from_iter(lost.iter().filter(is_back));
         let is_short = amendment.joining.len() < amendment.vacated.len();
-        self.refills && waited < self.return_wait() && (is_short || (1..lost.len()).contains(&back))
+        let has_just_come = |member: &&Member| {
+            self.pool.detector().known_for(&member.name, self.now).is_some_and(|time| time < STRAGGLERS_WAIT)
+        };
+        let awaits_stragglers = is_short && self.roster.is_covered() && back.iter().any(has_just_come);
+        let is_partial = is_short || (1..lost.len()).contains(&back.len());
+        self.refills && (awaits_stragglers || (is_partial && waited < self.return_wait()))
     }
 
     fn return_wait(&self) -> Duration {

@@ -200,7 +200,12 @@ pub(crate) async fn short_replica(load: &Load) -> Verdict {
     let crashes = nodes.into_iter().map(|node| Fault::Crash(vec![node], Disk::Lost));
     Fault::OneByOne(crashes.collect()).during(cluster, waiting).await?;
     recovery(load).await?;
-    undisturbed(load, epoch + 1).await
+    // The machine's return costs one refill, or else one epoch.
+    let refills = world.core == tidewater_worker::CoreKind::Lanes && cluster.setup.lock().repairs;
+    match refills {
+        true => super::keeps_workers_since(load, epoch, 1).await,
+        false => undisturbed(load, epoch + 1).await,
+    }
 }
 
 /// All workers but one freeze. Both coordinators see that, so the last one goes on without the long wait.

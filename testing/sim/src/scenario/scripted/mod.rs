@@ -57,8 +57,14 @@ async fn warm_up(load: &Load) -> Result<Answer<()>, Violation> {
 
 /// Some seconds under load must bring fresh results, from the workers that this epoch began with.
 async fn undisturbed(load: &Load, epoch: u64) -> Verdict {
+    keeps_workers_since(load, epoch, 0).await
+}
+
+/// The same for those that it had in this term.
+async fn keeps_workers_since(load: &Load, epoch: u64, term: u64) -> Verdict {
     stays_in_epoch(load, epoch).await?;
-    let resized = load.cluster.control().epochs().find(|epoch| epoch.term.members_since > 0).map(|epoch| epoch.number);
+    let resized =
+        load.cluster.control().epochs().find(|epoch| epoch.term.members_since > term).map(|epoch| epoch.number);
     require!("one epoch", resized.is_none(), "epoch {resized:?} has changed its workers");
     Ok(())
 }

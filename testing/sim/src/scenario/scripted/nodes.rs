@@ -110,9 +110,9 @@ pub(crate) async fn stranded_leader(load: &Load) -> Verdict {
     let names: Vec<&String> = beside_leader.take(epoch.members.len() - 1).map(|member| &member.name).collect();
     let stranded = cluster.nodes_where(|_| true).into_iter().filter(|&node| names.contains(&&name(node)));
     let going_on = async {
-        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;
+        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
         load.during(cluster.world.sleep(A_WHILE * 4)).await;
-        undisturbed(load, epoch).await
+        super::keeps_workers_since(load, epoch.number, epoch.term.members_since).await
     };
     Fault::between(Parties::nodes(stranded), logs, effect).during(cluster, going_on).await?;
     recovery(load).await

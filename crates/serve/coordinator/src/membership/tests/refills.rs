@@ -161,10 +161,12 @@ fn a_lone_replica_gives_a_worker_that_has_ended_a_moment_to_start_again() {
 #[test]
 fn survivors_that_lack_the_memory_for_a_share_keep_their_graphs_until_a_stand_in_comes() {
     let mut refilling = Refilling::new(2, "ab cd ef", "");
-    refilling.scene.worker('a').checks.graph_percent = 6 * 70;
+    refilling.scene.worker('a').checks.graph_percent = 6 * 60;
     refilling.silence("cd");
     assert!(refilling.run(300.0).is_empty());
-    refilling.restart("cd");
+    refilling.restart("c");
+    assert!(refilling.run(20.0).is_empty(), "the rest of its machine is on its way too");
+    refilling.restart("d");
     assert_eq!(refilling.run(1.0), ["abcdef"]);
 }
 
