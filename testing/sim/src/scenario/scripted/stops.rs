@@ -25,11 +25,11 @@ pub(crate) async fn mute_leader(load: &Load) -> Verdict {
 
     let leader = node_of(cluster, &epoch, Epoch::LEADER);
     let going_on = async {
-        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;
+        let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
         load.during(world.sleep(A_WHILE * 4)).await;
         let status = cluster.control().worker_statuses().get(&name(leader)).copied();
         require!("status", status == Some(WorkerStatus::Sick(Sickness::NoLogs)), "it says {status:?}");
-        undisturbed(load, epoch).await
+        super::keeps_workers_since(load, epoch.number, epoch.term.members_since).await
     };
     Fault::Mute(Parties::node(leader), Parties::CONTROL).during(cluster, going_on).await?;
     progress(load, GATEWAYS[0]).await.map(drop)
