@@ -102,7 +102,7 @@ it waited for damage to be mended in unused bytes of a summary, and in a file th
 Someone who had not written the log (a model, too) then tried to break it. [`tests/model`](../crates/state/quorum/src/tests/model/mod.rs)
 has stateright try every history of an abstract Raft whose decisions are made by the real `rules.rs`. A vote or an acknowledgement may be
 counted after its disk has forgotten it. An old disk has any earlier part of its own log. Files, trims and the gate are not in it, and the
-two seconds' wait is taken either to be in vain or to hear everyone. Most rows have one election and one record. CI runs the small ones.
+two seconds' wait is taken either to be in vain or to hear everyone. Most rows have one election and one record. CI runs all, in a minute of one core.
 
 | What goes wrong, with five seats | States, all safe | A breach is found without |
 |---|--:|---|

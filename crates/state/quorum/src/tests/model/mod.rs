@@ -4,7 +4,7 @@
 //! partitions are the steps that are not taken. A sound disk stays sure, since doubt could only lower its weight.
 //! Files, trims and the gate are left to the simulation.
 //!
-//! `cargo test -p tidewater-quorum --lib model -- --ignored --nocapture` checks the larger bounds.
+//! `cargo test -p tidewater-quorum --lib model -- --nocapture` prints how many states each bound has.
 
 mod state;
 mod steps;
@@ -73,19 +73,16 @@ fn one_disk_after_another_may_go_bad() {
 }
 
 #[test]
-#[ignore = "takes up to a minute"]
 fn an_empty_disk_beside_an_old_one_loses_nothing() {
     assert_safe(Bounds { old_at_once: 1, ..TWO_BAD_DISKS }, &[Omission::BlankDisks, Omission::FoundingQuorum]);
 }
 
 #[test]
-#[ignore = "takes up to a minute"]
 fn two_old_disks_lose_nothing_while_the_others_are_up() {
     assert_safe(Bounds { waiting: Waiting::WhileAllAreHeard, ..TWO_BAD_DISKS }, &[Omission::Waiting]);
 }
 
 #[test]
-#[ignore = "takes up to a minute"]
 fn the_word_of_every_seat_outweighs_any_two_bad_disks() {
     assert_safe(Bounds { waiting: Waiting::ForEver, ..TWO_BAD_DISKS }, &[Omission::EverySeat]);
 }
@@ -110,7 +107,6 @@ fn empty_disks_found_no_second_log() {
 
 /// What the manual says is beyond the log.
 #[test]
-#[ignore = "takes up to a minute"]
 fn more_bad_disks_than_that_can_lose_a_record() {
     let heard = Bounds { waiting: Waiting::WhileAllAreHeard, old_at_once: 1, ..TWO_BAD_DISKS };
     for bounds in [TWO_BAD_DISKS, Bounds { seats: 3, ..heard }, Bounds { harms: 3, bad_at_once: 3, ..heard }] {
@@ -119,7 +115,6 @@ fn more_bad_disks_than_that_can_lose_a_record() {
 }
 
 #[test]
-#[ignore = "takes up to a minute"]
 fn what_holds_for_three_seats_holds_for_five() {
     assert_safe(Bounds { elections: 2, records: 0, ..ONE_BAD_DISK }, &[Omission::NoRepeatedVote]);
     assert_safe(Bounds { has_rivals: true, markers: 1, ..ONE_BAD_DISK }, &[Omission::LastMarker]);
@@ -128,7 +123,6 @@ fn what_holds_for_three_seats_holds_for_five() {
 }
 
 #[test]
-#[ignore = "takes up to a minute"]
 fn both_of_two_bad_disks_may_catch_up() {
     assert_safe(Bounds { seats: 3, harms: 2, markers: 2, has_reader: true, ..ONE_BAD_DISK }, &[]);
 }
