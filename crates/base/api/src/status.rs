@@ -175,7 +175,7 @@ impl From<Bounds> for WindowEnd {
 /// What has become of the losses of workers, over the cluster's whole life.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Repairs {
-    /// How many workers could be rebuilt now, from the pieces that the others hold.
+    /// How many workers could be lost now without a new epoch.
     pub protected_workers: u64,
     /// How many losses were repaired in place.
     pub completed: u64,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Slot};
+use tidewater_host::Runtime;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Schema;
 use tidewater_protocol::error::EpochError;
@@ -14,6 +15,9 @@ use super::table::Table;
 use super::versions::{Published, ResultVersions};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::rounds::{Publication, slice_vertices};
+
+/// Fewer results are not worth waiting for a background thread, which has a low priority.
+const ASIDE_INSTALMENTS_MIN: u64 = 2;
 
 /// One worker's side of publishing. Results are sent, then staged at their homes, then completed everywhere.
 ///
@@ -115,6 +119,19 @@ impl Publisher {
     /// Takes in what [`Publisher::hand_over`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.table.take_over(inbox)
+    }
+
+    /// The same on another thread, if it is a lot. If this is dropped, the publisher has lost its table.
+    pub async fn take_over_aside(&mut self, inbox: Inbox, runtime: &(dyn Runtime + 'static)) -> Result<(), EpochError> {
+        let layout = Arc::clone(self.table.layout());
+        if inbox.bytes(Channel::BucketRows)
+            <= ASIDE_INSTALMENTS_MIN * layout.epoch.settings.limits.instalment_bytes_max as u64
+        {
+            return self.take_over(&inbox);
+        }
+        let mut table = std::mem::replace(&mut self.table, Table::new(&layout, self.rank));
+        self.table = runtime.offload(move || table.take_over(&inbox).map(|()| table)).await?;
+        Ok(())
     }
 
     /// Sends the recent changes and the share of the digest of a worker that is about to leave its epoch.

@@ -16,6 +16,7 @@ use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
 
 use super::plan::Barrier;
 use super::tail::{Chain, Share};
+use super::unpack::Compressed;
 use super::upload::{Upload, Writer};
 
 /// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
@@ -142,11 +143,14 @@ impl Checkpointer {
 
     /// Goes on after a refill, with a graph that is this `share`. Its next delta has all since the last that was saved,
     /// so the worker can be refilled again before it has a new base.
-    pub(crate) fn resume(&mut self, share: Option<Share>, shard: &mut dyn Saveable) {
-        let Some(Share { chain, entries }) = share else { return };
+    pub(crate) fn resume(&mut self, share: Option<Share>, shard: &mut dyn Saveable) -> Result<(), EpochError> {
+        let Some(Share { chain, entries }) = share else { return Ok(()) };
         (self.saved, self.is_saved_based) = ([vec![chain.base], chain.deltas].concat(), true);
         self.restart_journal(shard);
-        entries.iter().for_each(|entries| shard.journal().extend(entries));
+        if let Some(tail) = Compressed::of_tail(&entries) {
+            shard.journal().extend(&tail.open()?);
+        }
+        Ok(())
     }
 
     /// What this worker has in the store, if that is a whole graph.

@@ -99,7 +99,7 @@ impl<'a> Loader<'a> {
             deltas.into_iter().try_for_each(|delta| unpacking.replay(delta))?;
             deltas = deltas_from(replayed).await?;
         }
-        unpacking.replay_entries(&entries.concat()[..])?;
+        Compressed::of_tail(entries).into_iter().try_for_each(|tail| unpacking.replay(tail))?;
         end_stage("deltas");
         unpacking.finish(rank)
     }

@@ -23,14 +23,14 @@ impl Chain {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub chain: Chain,
-    /// The journal since the chain's head.
+    /// The journal since the chain's head, in parts that are each compressed.
     pub entries: Vec<Bytes>,
 }
 
 /// What one superstep adds to a [`Tail`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Step {
-    /// `None` if they were too many to be kept.
+    /// Compressed, unless there are none. `None` if they were too many to be kept.
     pub entries: Option<Bytes>,
     /// The number of the barrier at its end, if it has one.
     pub barrier: Option<u64>,

@@ -16,6 +16,7 @@ use tidewater_host::Task;
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
+use zstd::bulk::Compressor;
 
 use super::load::Loader;
 use super::plan::Barrier;
@@ -39,6 +40,7 @@ pub(crate) struct Tails {
     holder: Option<Member>,
     /// How much of the journal has been cut into steps.
     cut_bytes: usize,
+    compressor: Option<Compressor<'static>>,
     held: BTreeMap<Rank, Held>,
     /// What has been sent, and to whom, in a superstep that may yet be undone.
     sent: Option<(Step, Member)>,
@@ -72,8 +74,13 @@ impl Tails {
     pub(crate) fn cut(&mut self, peers: &Peers, graph: &mut dyn Saveable, barrier: Option<Barrier>) -> Cut {
         let (closing, journal) = (Journal::closing_part(&graph.counts()), graph.journal());
         let fits = journal.length().is_some_and(|length| length - self.cut_bytes <= peers.memory().tail_bytes_max());
-        let mut entries = fits.then(|| journal.since(self.cut_bytes)).flatten();
-        entries.iter_mut().filter(|it| !it.is_empty()).for_each(|entries| entries.extend(&closing));
+        let entries = fits.then(|| journal.since(self.cut_bytes)).flatten().and_then(|mut entries| {
+            if !entries.is_empty() {
+                entries.extend(closing);
+                entries = self.compressor.get_or_insert_with(compressor).compress(&entries).ok()?;
+            }
+            Some(entries)
+        });
         self.cut_bytes = journal.length().filter(|_| barrier.is_none()).unwrap_or(0);
         Cut { entries: entries.map(|it| it.into_boxed_slice().into()), barrier: barrier.map(|barrier| barrier.number) }
     }
@@ -150,6 +157,11 @@ impl Tails {
         (self.holder, self.sent, self.received) = Default::default();
         self.cut_bytes = graph.journal().length().unwrap_or(0);
     }
+}
+
+/// It works on the superstep's own thread, so it is the quickest that codes the literals, which are mostly ids.
+fn compressor() -> Compressor<'static> {
+    Compressor::new(1).expect("that level exists")
 }
 
 impl Held {

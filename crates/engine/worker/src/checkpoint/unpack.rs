@@ -29,6 +29,11 @@ impl Compressed {
         }))
     }
 
+    /// The parts of a tail, as one delta.
+    pub(super) fn of_tail(parts: &[Bytes]) -> Option<Self> {
+        (!parts.is_empty()).then(|| Self(parts.concat().into()))
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.0.len() as u64
     }
@@ -67,13 +72,9 @@ impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     }
 
     pub(super) fn replay(&mut self, delta: Compressed) -> Result<(), EpochError> {
-        self.replay_entries(zstd::Decoder::with_buffer(&*delta.0).map_err(|_| MALFORMED)?)
-    }
-
-    /// The same for a journal that is not compressed.
-    pub(super) fn replay_entries(&mut self, mut journal: impl Read) -> Result<(), EpochError> {
+        let mut decoder = zstd::Decoder::with_buffer(&*delta.0).map_err(|_| MALFORMED)?;
         let mut entries = Vec::new();
-        while journal.by_ref().take(DELTA_STEP_BYTES).read_to_end(&mut entries).map_err(|_| MALFORMED)? > 0 {
+        while decoder.by_ref().take(DELTA_STEP_BYTES).read_to_end(&mut entries).map_err(|_| MALFORMED)? > 0 {
             (self.ensure_room)(0)?;
             entries.drain(..self.graph.replay_start_of(&entries));
         }

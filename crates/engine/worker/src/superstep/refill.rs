@@ -6,7 +6,6 @@
 use itertools::Itertools;
 use tidewater_compute::cores::{CoreKind, Loaded, Shape};
 use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
-use tidewater_compute::lanes::LanesCore;
 use tidewater_compute::lanes::refill::{Loss, Refill};
 use tidewater_host::Address;
 use tidewater_model::Rank;
@@ -61,8 +60,13 @@ impl Driver<'_> {
         Ok((stable, Tasks { loss, inherited, orphans }))
     }
 
-    /// Leaves the graph and the programs as they were at the stable superstep, but for who owns what.
-    pub(super) async fn refill(&mut self, tasks: Tasks, timer: &mut PhaseTimer) -> Result<Refill, EpochError> {
+    /// Leaves the graph, the programs and the results as they were at the stable superstep, but for who holds what.
+    pub(super) async fn refill(
+        &mut self,
+        tasks: Tasks,
+        stable: &Stable,
+        timer: &mut PhaseTimer,
+    ) -> Result<Refill, EpochError> {
         let Tasks { loss, inherited, orphans } = tasks;
         if !loss.has_lost(self.peers.rank()) {
             self.core.as_lanes().expect(LANES).undo(self.peers)?;
@@ -75,7 +79,7 @@ impl Driver<'_> {
             timer.end("index");
             tracing::debug!(name: "shares that stand-ins loaded", "loaded the share of its rank");
         }
-        self.checkpointer.resume(self.tails.own_share(), self.core.graph());
+        self.checkpointer.resume(self.tails.own_share(), self.core.graph())?;
         self.tails.resume(self.core.graph());
 
         let mut stores = Vec::new();
@@ -83,8 +87,13 @@ impl Driver<'_> {
             stores.push(self.load(owner, &share, None, timer).await?.into_store());
             tracing::debug!(name: "shares that were shared out", owner, "loaded a share for the survivors");
         }
-        let core: &mut LanesCore = self.core.as_lanes().expect(LANES);
-        let refill = core.refill(self.peers, &loss, stores).await.map_err(|error| match error {
+        let results = self.exchange_results(&loss.survivors, stable).await?;
+        timer.end("results");
+
+        let Self { worker, peers, core, publisher, .. } = self;
+        let taking = publisher.take_over_aside(results, &*worker.host.runtime);
+        let computing = core.as_lanes().expect(LANES).refill(peers, &loss, stores);
+        let ((), refill) = futures::future::try_join(taking, computing).await.map_err(|error| match error {
             // A new epoch needs less, since it loads no share beside another.
             EpochError::OutOfMemory { .. } => EpochError::CannotRepair("a worker has no room for a refill"),
             _ => error,

@@ -1,14 +1,14 @@
 //! Going on without lost workers, in the same epoch. `journal/repairs.md` and `journal/refills.md` have the reasons.
 //!
 //! A repair ends a term wherever its workers are. The *stable* superstep is the last that all survivors have staged.
-//! Nobody passes the barrier after staging until everybody has staged, so each survivor either has that superstep
+//! Nobody changes its graph after staging until everybody has staged, so each survivor either has that superstep
 //! staged or is within the next, which it undoes. Only a staged superstep is ever shown, so none that was shown is undone.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidewater_compute::exchange::{Channel, Outbox};
+use tidewater_compute::exchange::{Channel, Inbox, Outbox};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::publish::Published;
 use tidewater_model::Rank;
@@ -139,10 +139,9 @@ impl Driver<'_> {
         self.enter_term(epoch);
 
         let survivors = self.agree_on_stable().await?;
-        let emptied = Vec::from_iter(epoch.ranks().filter(|rank| !survivors.contains(rank)));
         let (stable, tasks) = match &self.settled {
             _ if self.core.as_lanes().is_some() => self.assign_shares(&survivors).await.map(|it| (it.0, Some(it.1)))?,
-            Some(settled) if emptied.is_empty() => (Stable::of(settled), None),
+            Some(settled) if survivors.len() == epoch.members.len() => (Stable::of(settled), None),
             _ => return Err(UNRECORDED),
         };
         self.settled.iter().for_each(|settled| self.publisher.go_back_to(&settled.results));
@@ -157,11 +156,15 @@ impl Driver<'_> {
             timer.end("sequencer");
         }
         let (checksums, adopted) = match tasks {
-            Some(tasks) => self.refill(tasks, &mut timer).await.map(|it| (it.checksums, it.adopted.len()))?,
+            Some(tasks) => self.refill(tasks, &stable, &mut timer).await.map(|it| (it.checksums, it.adopted.len()))?,
             None => {
                 let core = self.core.as_paged().ok_or(UNRECORDED)?;
                 let adopted = core.adopt(self.peers, &stable.epoch, stable.summary.stamp.superstep).await?;
                 timer.end("adopt");
+                // After the adoption, so that a fallback names a missing piece if there is one too.
+                let results = self.exchange_results(&survivors, &stable).await?;
+                self.publisher.take_over(&results)?;
+                timer.end("results");
                 adopted
             }
         };
@@ -169,14 +172,6 @@ impl Driver<'_> {
         if [checksums.edges(), checksums.activities()] != [summary.edge_checksum, summary.activity_checksum] {
             return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
         }
-
-        // After the adoption, so that a fallback names a missing piece if there is one too.
-        if !has_all_results(&survivors, before) {
-            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
-        }
-        self.restore_results(&emptied, summary).await?;
-        timer.end("results");
-
         if let Some(leader) = &mut self.leader {
             self.core.serving(leader.resume(summary, before.term.number, *log_checksum)).await?;
             timer.end("log");
@@ -208,11 +203,15 @@ impl Driver<'_> {
         Ok(all.iter().filter(|(_, proofs)| proofs.contains(&Some(agreed))).map(|&(rank, _)| rank).sorted().collect())
     }
 
-    /// Gives every bucket of results its two copies again. The leader takes over the lost workers' counts, so that the
-    /// epoch's totals do not fall.
-    async fn restore_results(&mut self, emptied: &[Rank], stable: &Summary) -> Result<(), EpochError> {
-        let mut outbox = Outbox::default();
-        self.publisher.hand_over(self.peers, emptied, &mut outbox);
+    /// Sends every bucket of results to the holders that lack it, and returns what the publisher is to take over. The
+    /// leader takes over the lost workers' counts, so that the epoch's totals do not fall.
+    pub(super) async fn exchange_results(&mut self, survivors: &[Rank], stable: &Stable) -> Result<Inbox, EpochError> {
+        if !has_all_results(survivors, &stable.epoch) {
+            return Err(EpochError::CannotRepair("both copies of some results were lost before they had moved"));
+        }
+        let emptied = Vec::from_iter(self.peers.epoch().ranks().filter(|rank| !survivors.contains(rank)));
+        let (stable, mut outbox) = (&stable.summary, Outbox::default());
+        self.publisher.hand_over(self.peers, &emptied, &mut outbox);
         outbox.add(BytesSent::of(self.peers));
         self.core.report_moves(&mut outbox);
         let inbox = self.core.serving(self.peers.exchange_in_bulk(outbox)).await?;
@@ -223,7 +222,7 @@ impl Driver<'_> {
             );
             self.core.adopt_moves(bytemuck::cast(stable.moves.saturating_sub(inbox.sum::<Moves>().into())));
         }
-        self.publisher.take_over(&inbox)
+        Ok(inbox)
     }
 }
 

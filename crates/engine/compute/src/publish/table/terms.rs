@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_graph::PREFETCH_BATCH;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::{Epoch, Homes};
@@ -105,8 +106,15 @@ impl Table {
 
     /// Takes in what [`Table::hand_over`] sent.
     pub(in crate::publish) fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        for (_, body) in inbox.messages(Channel::BucketRows) {
-            for item in body.chunks(size_of::<VertexId>() + self.record_bytes) {
+        let item_bytes = size_of::<VertexId>() + self.record_bytes;
+        if self.index.slot_count() == 0 {
+            self.index.reserve(inbox.bytes(Channel::BucketRows) as usize / item_bytes);
+        }
+        for batch in inbox.messages(Channel::BucketRows).flat_map(|(_, body)| body.chunks(PREFETCH_BATCH * item_bytes))
+        {
+            let ids = batch.chunks(item_bytes).filter_map(|item| Some(VertexId::from_le_bytes(*item.first_chunk()?)));
+            self.prefetch(ids);
+            for item in batch.chunks(item_bytes) {
                 let (id, record) = item.split_first_chunk().ok_or(FormatError::Malformed("message"))?;
                 let id = VertexId::from_le_bytes(*id);
                 if record.len() != self.record_bytes || !is_sealed(id, record) || self.index.slot(id).is_some() {
