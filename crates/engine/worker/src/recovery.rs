@@ -74,7 +74,8 @@ pub(crate) async fn recover(
 ) -> Result<Recovered, EpochError> {
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
     let kept = control.checkpoints_to_load(epoch.replica);
-    let (loader, mut timer) = (Loader::new(&host, peers.memory()), PhaseTimer::start(&host.runtime));
+    let (loader, mut timer) =
+        (Loader::new(&host, peers.memory()), PhaseTimer::start_aloud(&host.runtime, "a recovery"));
     let start = |peers: &Peers, core: Box<dyn Core>, sequencer| {
         let edges = core.counts().edges_out * peers.size() as u64;
         let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));

@@ -326,7 +326,9 @@ mod tests {
         use futures::FutureExt;
         use tidewater_protocol::control::{ControlRecord, Declaration};
 
-        let epoch = Arc::new(Epoch::on_machines("abcd".chars()));
+        let mut epoch = Epoch::on_machines("abcd".chars());
+        epoch.members.iter_mut().for_each(|member| member.name = member.machine.clone());
+        let epoch = Arc::new(epoch);
         let declare = |superstep| ControlRecord::Declare {
             epoch: 1,
             term: 0,

@@ -18,16 +18,30 @@ pub(crate) struct PhaseTimer {
     began: Duration,
     phase_began: Duration,
     phases: Vec<(&'static str, Duration)>,
+    /// What it times, if that may take so long that each slow phase is logged as it ends.
+    subject: Option<&'static str>,
 }
 
 impl PhaseTimer {
     pub(crate) fn start(runtime: &Arc<dyn Runtime>) -> Self {
-        Self { runtime: Arc::clone(runtime), began: runtime.now(), phase_began: runtime.now(), phases: Vec::new() }
+        Self {
+            runtime: Arc::clone(runtime),
+            began: runtime.now(),
+            phase_began: runtime.now(),
+            phases: Vec::new(),
+            subject: None,
+        }
+    }
+
+    pub(crate) fn start_aloud(runtime: &Arc<dyn Runtime>, subject: &'static str) -> Self {
+        Self { subject: Some(subject), ..Self::start(runtime) }
     }
 
     pub(crate) fn end(&mut self, phase: &'static str) {
         let now = self.runtime.now();
-        self.phases.push((phase, now - std::mem::replace(&mut self.phase_began, now)));
+        let took = now - std::mem::replace(&mut self.phase_began, now);
+        self.subject.filter(|_| took > SLOW).inspect(|subject| tracing::info!(phase, ?took, "{subject} is under way"));
+        self.phases.push((phase, took));
     }
 
     pub(crate) fn elapsed(&self) -> Duration {

@@ -54,12 +54,13 @@ pub struct Pool {
 #[derive(Default)]
 struct History {
     /// About the work of all lanes together, the first time that it comes in a superstep, the second, and so on.
-    work: [Duration; TURNS_MAX],
+    /// `None` until it has come so often.
+    work: [Option<Duration>; TURNS_MAX],
     turn: usize,
 }
 
 impl History {
-    fn next(&mut self) -> &mut Duration {
+    fn next(&mut self) -> &mut Option<Duration> {
         self.turn = TURNS_MAX.min(self.turn + 1);
         &mut self.work[self.turn - 1]
     }
@@ -115,7 +116,9 @@ impl LaneRunner for Pool {
         shared.unfinished.store(count, Relaxed);
         shared.unclaimed.store(u32::MAX >> (u32::BITS as usize - count), Release);
 
-        let mut threads = self.recruit(1, *recent_work);
+        // A load or a full run is all phases that are new and long. Begun alone, each would take twice as long.
+        let most_work = 2 * WORK_PER_THREAD * (self.helpers.len() as u32 + 1);
+        let mut threads = self.recruit(1, recent_work.unwrap_or(most_work));
         let (began, mut own_lanes, mut lane_work) = (Instant::now(), 0, Duration::ZERO);
         while shared.run_a_lane(0) {
             own_lanes += 1;
@@ -130,8 +133,8 @@ impl LaneRunner for Pool {
         // A caller that lost its core, and ran no lane, has learned nothing. A long phase says that the next is worth every
         // thread, and no more than that.
         if own_lanes > 0 {
-            let work = (lane_work * count as u32).min(2 * WORK_PER_THREAD * (self.helpers.len() as u32 + 1));
-            *recent_work = (*recent_work + work) / 2;
+            let work = (lane_work * count as u32).min(most_work);
+            *recent_work = Some(recent_work.map_or(work, |recent| (recent + work) / 2));
         }
         if let Some((_, payload)) = panic.take() {
             resume_unwind(payload);
@@ -245,6 +248,20 @@ mod tests {
             lanes.each(&mut states, |lane, state| *state = post.to(lane).fold(mix(*state), |sum, it| mix(sum ^ it)));
         }
         states
+    }
+
+    #[test]
+    fn a_phase_that_has_never_come_before_has_every_thread_from_its_start() {
+        let (lanes, begun) = (on_threads(4, 4), AtomicUsize::new(0));
+        let have_met = lanes.map(0..4, |_, _| {
+            let began = Instant::now();
+            begun.fetch_add(1, Relaxed);
+            while begun.load(Relaxed) < 4 && began.elapsed() < Duration::from_secs(20) {
+                thread::yield_now();
+            }
+            begun.load(Relaxed) == 4
+        });
+        assert_eq!(have_met, [true; 4]);
     }
 
     /// `POOL_PHASES` makes it longer.

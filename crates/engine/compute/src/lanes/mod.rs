@@ -81,11 +81,17 @@ impl LanesCore {
     }
 
     /// Does this worker's part of a [refill](refill::refill). It has just been undone, or made of a lost share.
-    pub async fn refill(&mut self, peers: &mut Peers, loss: &Loss, orphans: Vec<Store>) -> Result<Refill, EpochError> {
+    pub async fn refill(
+        &mut self,
+        peers: &mut Peers,
+        loss: &Loss,
+        orphans: Vec<Store>,
+        end_phase: impl FnMut(&'static str),
+    ) -> Result<Refill, EpochError> {
         let Self { maker, shard, programs, migrator, .. } = self;
         migrator.begin_term(peers.epoch(), || maker.policy_for::<Store>(peers, |policy| policy));
         let start = |peers: &Peers| Ok(Programs::new(&maker.catalog, &peers.epoch().settings.programs, peers)?);
-        let refill = refill::refill(peers, loss, (shard, programs), orphans, start).await?;
+        let refill = refill::refill(peers, loss, (shard, programs), orphans, start, end_phase).await?;
         self.migration = Migration { arrived: refill.adopted.clone(), ..Migration::default() };
         Ok(refill)
     }

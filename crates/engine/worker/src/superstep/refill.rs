@@ -92,7 +92,7 @@ impl Driver<'_> {
 
         let Self { worker, peers, core, publisher, .. } = self;
         let taking = publisher.take_over_aside(results, &*worker.host.runtime);
-        let computing = core.as_lanes().expect(LANES).refill(peers, &loss, stores);
+        let computing = core.as_lanes().expect(LANES).refill(peers, &loss, stores, |phase| timer.end(phase));
         let ((), refill) = futures::future::try_join(taking, computing).await.map_err(|error| match error {
             // A new epoch needs less, since it loads no share beside another.
             EpochError::OutOfMemory { .. } => EpochError::CannotRepair("a worker has no room for a refill"),

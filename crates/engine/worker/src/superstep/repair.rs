@@ -131,7 +131,7 @@ impl Driver<'_> {
 
     /// Begins the term of a repair. Another repair may drop this future too, at any await.
     pub(super) async fn repair(&mut self, epoch: &Arc<Epoch>, control: ControlState) -> Result<(), EpochError> {
-        let mut timer = PhaseTimer::start(&self.worker.host.runtime);
+        let mut timer = PhaseTimer::start_aloud(&self.worker.host.runtime, "a repair");
         self.stop_leading();
         self.completing = None;
         self.waves = Waves::new(None);

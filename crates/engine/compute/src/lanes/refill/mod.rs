@@ -69,13 +69,15 @@ impl Aggregate for Valueless {
 /// Refills what was lost, in the term that `peers` have just begun. It includes the handover of that term's buckets.
 ///
 /// `programs` are at the stable superstep or else [unstarted](Programs::is_started), and `start` makes them anew.
-/// `orphans` are the shares that this worker has loaded for others.
+/// `orphans` are the shares that this worker has loaded for others. `end_phase` is told as each phase before the
+/// computing ends.
 pub async fn refill(
     peers: &mut Peers,
     loss: &Loss,
     (shard, programs): (&mut Shard, &mut Programs),
     orphans: Vec<Store>,
     start: impl Fn(&Peers) -> Result<Programs, EpochError>,
+    mut end_phase: impl FnMut(&'static str),
 ) -> Result<Refill, EpochError> {
     let (is_survivor, mut outbox) = (!loss.has_lost(peers.rank()), Outbox::default());
     let own = (!is_survivor).then(|| shard.store().lanes().iter().flat_map(|lane| lane.owned()));
@@ -105,10 +107,13 @@ pub async fn refill(
     shard.absorb_places(Channel::Moves, &inbox)?;
     orphans.absorb_places(&inbox)?;
     drop(inbox);
+    end_phase("place");
 
     let adopted = if loss.orphans.is_empty() { Vec::new() } else { orphans.share_out(peers, shard).await? };
     vertices.extend(&adopted);
+    end_phase("share out");
     let (refilled, checksums) = Refilled::mark(peers, shard, loss, &vertices).await?;
+    end_phase("border");
     if is_full_run {
         refilled.unmark(shard);
         shard.regard_all_as_created();

@@ -85,7 +85,7 @@ pub(super) async fn lose(
             *programs = Programs::default();
         }
         let orphans = loss.orphans.iter().filter(|it| it.1 == peers.rank()).map(|it| load(it.0, peers)).collect();
-        let done = refill(peers, &loss, (shard, programs), orphans, start).await?;
+        let done = refill(peers, &loss, (shard, programs), orphans, start, drop).await?;
         assert_eq!([done.checksums.edges(), done.checksums.activities()], [before.edges(), before.activities()]);
         is_full_run = done.is_full_run;
     }
