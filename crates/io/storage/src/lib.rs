@@ -15,23 +15,16 @@ mod tail;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_host::{Log, LogError};
 use tokio::runtime::Handle;
 
 pub use compressed::CompressedLog;
 pub use disk::FolderDisk;
-pub use folder::{CoordinatorFolder, FolderLog};
+pub use folder::CoordinatorFolder;
 pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
 pub use tidewater_host::RECORD_BYTES_MAX;
-
-/// How much one process may have waiting to be appended to one log. Beyond it, appends are refused for the moment.
-const QUEUED_BYTES_MAX: usize = 64 << 20;
-
-/// How long a call to a log may take.
-const CALL_LIMIT: Duration = Duration::from_secs(6);
 
 /// A log or store that was named wrongly or cannot be set up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,35 +90,12 @@ impl FromStr for LogSpec {
 /// Opens an earlier release's log called `name`, which is `updates` or `control`.
 pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn Log>, OpenError> {
     match spec {
-        // Every node needs each control record since the last snapshot, while a checkpoint soon stands in for an update.
-        LogSpec::Folder(folder) if name == "control" => Ok(Arc::new(FolderLog::mirrored(&folder.join(name), runtime)?)),
-        LogSpec::Folder(folder) => Ok(Arc::new(FolderLog::open(&folder.join(name), runtime)?)),
+        LogSpec::Folder(folder) => Ok(Arc::new(folder::FolderLog(folder.join(name)))),
         LogSpec::Kafka(kafka) => Ok(Arc::new(kafka::KafkaLog::open(kafka, name, runtime)?)),
         LogSpec::Replicated(_) => Err(OpenError::new("the replicated log", "only the coordinators can open it")),
     }
 }
 
-/// Holds a call to [`CALL_LIMIT`], by `runtime`'s clock but on the caller's thread.
-async fn in_time<T>(runtime: &Handle, call: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
-    let limited = {
-        let _context = runtime.enter();
-        tokio::time::timeout(CALL_LIMIT, call)
-    };
-    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
-}
-
-/// Runs a call that blocks, within [`CALL_LIMIT`].
-async fn on_thread<T: Send + 'static>(
-    runtime: &Handle,
-    call: impl FnOnce() -> Result<T, LogError> + Send + 'static,
-) -> Result<T, LogError> {
-    let task = runtime.spawn_blocking(call);
-    in_time(runtime, async { task.await.map_err(|error| LogError::Unavailable(error.to_string()))? }).await
-}
-
-fn check_size(payload: &[u8]) -> Result<(), LogError> {
-    match payload.len() {
-        ..=RECORD_BYTES_MAX => Ok(()),
-        bytes => Err(LogError::Untrustworthy(format!("it takes {RECORD_BYTES_MAX} bytes a record, not {bytes}"))),
-    }
+fn read_only<T>() -> Result<T, LogError> {
+    Err(LogError::Untrustworthy("an earlier release's log can only be converted".into()))
 }

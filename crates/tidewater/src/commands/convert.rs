@@ -42,7 +42,6 @@ pub async fn run(Arguments { from, into, accept_loss, common }: Arguments) -> Re
     let seats = settings.cluster.seats()?;
     ensure!(into.is_empty() || into.len() == seats.len(), "give --into for each of the {} coordinators", seats.len());
     if let LogSpec::Folder(folder) = &*from {
-        // Opening it would make a blank one.
         ensure!(folder.join("control").is_dir(), "there are no logs of an earlier release in {from}");
     }
     let old = old_host(&settings, &from)?;

@@ -8,13 +8,16 @@
 //! the payload's bits that are set, and so a flip changes it by that bit's own number. It only proposes: nothing is
 //! taken for a record unless it has the checksum, and heavier damage passes that about once in 2^57 times.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use tidewater_model::Position;
 use tidewater_model::hash::checksum;
 
 pub(super) const FRAME_BYTES: usize = 16;
 
+#[cfg(test)]
 pub(super) fn encode_records(before: Position, payloads: &[Bytes]) -> Vec<u8> {
+    use bytes::BufMut;
+
     let mut frames = Vec::with_capacity(payloads.iter().map(|payload| FRAME_BYTES + payload.len()).sum());
     for (payload, position) in payloads.iter().zip(before + 1..) {
         frames.put_u32_le(payload.len() as u32);

@@ -9,9 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use tidewater_host::{LogError, PerLog};
 
-use super::SEGMENT_BYTES;
-use super::segment::unavailable;
-use super::segments::{Layout, Segments};
+use super::segment::{Segment, numbers};
 use crate::OpenError;
 use crate::reserve::size_and_free;
 
@@ -54,24 +52,9 @@ impl CoordinatorFolder {
     /// The last note of the witness that had this folder. It is empty if there was none, and fails if that is damaged.
     pub fn witness_note(&self) -> Result<Bytes, LogError> {
         let folder = self.dir.join(RECORDS_FOLDER);
-        if !folder.is_dir() {
-            return Ok(Bytes::new());
-        }
-        let open = || {
-            let segments = Segments::at(&folder, Layout { segment_bytes: SEGMENT_BYTES, is_mirrored: false })?;
-            segments.prepare().map(|()| segments)
-        };
-        let segments = open().map_err(|error| unavailable(&folder, &error))?;
-        let end = segments.end()?;
-        for number in segments.numbers()?.into_iter().rev() {
-            let segment = segments.segment(number)?;
-            let (mut place, mark) = (segment.start(), segment.header()?.mark);
-            while place < mark {
-                let (batches, next) = segment.read_durable(place, mark.offset)?;
-                if let Some(last) = batches.last().filter(|last| last.position == end) {
-                    return note_of(&last.payload);
-                }
-                place = next;
+        for number in numbers(&folder)?.into_iter().rev() {
+            if let Some(last) = Segment::open(&folder, number)?.newest_records()?.pop() {
+                return note_of(&last.payload);
             }
         }
         Ok(Bytes::new())

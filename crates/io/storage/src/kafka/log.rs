@@ -10,8 +10,8 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use super::reader::{Gaps, KafkaCursor};
-use super::{Context, KafkaSpec, QUESTION_LIMIT, contact_all_brokers, explain, read_only};
-use crate::{OpenError, on_thread, tail};
+use super::{Context, KafkaSpec, QUESTION_LIMIT, contact_all_brokers, explain};
+use crate::{OpenError, read_only, tail};
 
 /// Long enough for Kafka to choose a new leader.
 const DELIVERY_LIMIT: Duration = Duration::from_secs(20);
@@ -62,8 +62,9 @@ impl Log for KafkaLog {
 
     async fn end_hint(&self) -> Result<Position, LogError> {
         let (producer, topic) = (self.producer.clone(), self.topic.clone());
-        let ask = move || Ok(producer.client().fetch_watermarks(&topic, 0, QUESTION_LIMIT));
-        let (_, end) = on_thread(&self.runtime, ask).await?.map_err(|error| self.unavailable(error))?;
+        let asking = self.runtime.spawn_blocking(move || producer.client().fetch_watermarks(&topic, 0, QUESTION_LIMIT));
+        let (_, end) =
+            asking.await.map_err(|error| self.unavailable(error))?.map_err(|error| self.unavailable(error))?;
         Ok(end.max(0) as Position)
     }
 

@@ -63,7 +63,3 @@ fn unavailable(error: KafkaError) -> LogError {
 fn misconfigured(error: KafkaError) -> LogError {
     LogError::Untrustworthy(explain(error))
 }
-
-fn read_only<T>() -> Result<T, LogError> {
-    Err(LogError::Untrustworthy("a log in Kafka can only be converted".into()))
-}

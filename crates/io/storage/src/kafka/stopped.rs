@@ -17,9 +17,8 @@ use tidewater_host::{Entry, Log, LogError, LogReader};
 use tidewater_model::Position;
 
 use super::batches::{self, Header, PREFIX_BYTES};
-use super::read_only;
-use crate::OpenError;
 use crate::tail::{self, Cursor};
+use crate::{OpenError, read_only};
 
 /// About so much is read at once.
 const STRETCH_BYTES: usize = 1 << 20;

@@ -1,12 +1,9 @@
 //! Stores, in a folder and on the real service, and the logs of earlier releases.
 #![cfg(test)]
 
-mod any_log;
 mod any_store;
-mod folder_log;
 mod folder_store;
 mod kafka;
-mod mirror;
 mod s3_faults;
 mod s3_protocol;
 mod s3_store;

@@ -4,7 +4,6 @@ use std::net::TcpListener;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -43,8 +42,4 @@ pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
     if started.elapsed() > Duration::from_millis(500) {
         println!("waited {:.1?} until {what}", started.elapsed());
     }
-}
-
-pub fn signal(pid: u32, signal: Signal) {
-    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
