@@ -14,8 +14,10 @@ The releases let any number of nodes on one machine share a folder as their log,
 | As many seats in the folder as there are coordinators | The same, and the number of coordinators could no longer change |
 | **Three seats in the folder, all hosted by the coordinator that holds its lock** | |
 
-That keeps the settings as they were, mends a damaged or lost seat from the other two, and lets a standby take over. It has two costs.
-Writes wait while the host is frozen, since a lock outlives a freeze. And the coordinators' own disks no longer have a copy, so each start warns of that.
+That keeps the settings as they were, mends a damaged or lost seat from the other two, and lets a standby take over. The cost is that the coordinators' own disks no longer have a copy, so each start warns of that.
+
+At first the host had all three seats in its own process. A lock outlives a freeze, so a frozen host stopped the cluster, which the releases had survived.
+Sharing the seats out among the coordinators would not mend that for one or two of them. So the host elects the leaders, and then hands two seats to child processes.
 
 The first coordinator converts the folder. It leaves plain files in the place of the old logs' folders, so an old binary cannot start on them and fork the history.
 

@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 
 use crate::convert::convert_folder;
 use crate::seat::Route;
-use crate::seat::folder::FolderHost;
+use crate::seat::folder::{Interface, TakenFolder};
 
 /// How long a command that somebody is watching waits for the seats to answer.
 const SEATS_PATIENCE: Duration = Duration::from_secs(30);
@@ -86,28 +86,27 @@ pub struct NewLogs {
     /// Follows the control log, and has the host.
     pub control: Control,
     /// No coordinator need run for logs that are in a folder.
-    host: Option<FolderHost>,
+    folder: Option<TakenFolder>,
 }
 
 impl NewLogs {
     /// Leaves them to the coordinators, and goes on following them.
     pub async fn leave(self) -> Result<Control> {
-        futures::future::try_join_all(self.host.map(FolderHost::leave)).await.map(|_| self.control)
+        futures::future::try_join_all(self.folder.map(TakenFolder::leave)).await.map(|_| self.control)
     }
 }
 
 /// Connects a command that somebody is watching to the logs that it is to fill.
 pub async fn connect_to_new_logs(settings: &Settings) -> Result<NewLogs> {
-    let (world, mut host) = (host(settings, None)?, None);
+    let (world, mut taken) = (host(settings, None)?, None);
     if let LogPlace::Folder(folder) = settings.cluster.log_place()? {
         convert_folder(settings, &folder, None, false).await?;
-        host.insert(FolderHost::new(&folder, Ipv4Addr::LOCALHOST.into(), None))
-            .try_take(settings, &world, false)
-            .await?;
+        let interface = Interface { address: Ipv4Addr::LOCALHOST.into(), advertised: None };
+        taken = TakenFolder::try_take(&folder, &interface, settings, &world, false).await?;
     }
     let connected = tokio::time::timeout(SEATS_PATIENCE, Control::connect(&world)).await;
     let control = connected.context("the log does not answer; start every coordinator on it, with --log-only")??;
-    Ok(NewLogs { control, host })
+    Ok(NewLogs { control, folder: taken })
 }
 
 /// Refuses logs that a cluster of another name uses. Its nodes and these would refuse each other, and so take the one

@@ -23,7 +23,7 @@ use tidewater_storage::CoordinatorFolder;
 
 use tidewater_node as node;
 use tidewater_node::convert::{Drafter, convert_folder};
-use tidewater_node::seat::folder::FolderHost;
+use tidewater_node::seat::folder::{FolderHost, Interface};
 use tidewater_node::seat::{self, Seat, SeatThreads};
 use tidewater_process::monitoring::{self, gauge};
 use tidewater_process::supervisor::stop_requested;
@@ -95,7 +95,8 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         LogPlace::Coordinators(_) => (Some(settings.cluster.seat_of(&address)?), None),
         LogPlace::Folder(folder) => {
             convert_folder(&settings, folder, Some(&dir), accept_loss).await?;
-            (None, Some(FolderHost::new(folder, listen.ip(), address.rsplit_once(':').map(|(host, _port)| host))))
+            let advertised = address.rsplit_once(':').map(|(host, _port)| host.into());
+            (None, Some(FolderHost::new(folder, Interface { address: listen.ip(), advertised })?))
         }
     };
     if let (LogPlace::Coordinators(label), true) = (&place, await_conversion) {

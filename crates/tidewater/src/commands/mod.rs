@@ -41,6 +41,7 @@ use anyhow::{Context, Result};
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
+use tidewater_node::seat::folder::{KEEPER_COMMAND, keep_seat};
 use tidewater_offline::{model, run, train};
 use tokio::runtime::{Builder, Runtime};
 use {tidewater_backup as backup, tidewater_import as import, tidewater_snapshots as past, tidewater_verify as verify};
@@ -159,9 +160,11 @@ pub enum Command {
     Worker(Box<worker::Arguments>),
     /// Run a coordinator, which decides which workers make up the cluster
     Coordinator(Box<coordinator::Arguments>),
+    #[command(name = KEEPER_COMMAND, hide = true)]
+    KeepSeat,
     /// Run a gateway, which serves the HTTP API
     Gateway(Box<gateway::Arguments>),
-    /// Start Kafka, to try a feed on or to convert an old log from
+    /// Start Kafka, to try a feed on
     #[command(subcommand)]
     Kafka(kafka::Arguments),
     /// Make the certificates for TLS between nodes and on the gateways
@@ -221,6 +224,7 @@ impl Command {
             Self::Init(arguments) => init::run(*arguments),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),
+            Self::KeepSeat => block_on_this_thread(keep_seat()),
             Self::Gateway(arguments) => block_on(gateway::run(*arguments, catalog, scorers)),
             Self::Kafka(arguments) => block_on_this_thread(kafka::run(arguments)),
             Self::Certificates(arguments) => certificates::run(arguments),

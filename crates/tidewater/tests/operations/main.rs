@@ -20,6 +20,8 @@ mod seats;
 mod secrets;
 mod secured_up;
 mod security;
+#[cfg(target_os = "linux")]
+mod shared_folder;
 mod starting_gateways;
 #[cfg(target_os = "linux")]
 mod syncs;

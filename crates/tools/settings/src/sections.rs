@@ -195,7 +195,7 @@ pub struct Security {
     /// That certificate's key
     #[arg(long, env = "TIDEWATER_NODE_KEY", value_name = "PEM")]
     pub node_key: Option<PathBuf>,
-    /// Allow addresses beyond loopback without TLS and tokens, and tokens without mutual TLS or a login for Kafka.
+    /// Allow addresses beyond loopback without TLS and tokens, and tokens without mutual TLS.
     /// Whoever can reach those ports can read and change the graph
     #[arg(long, env = "TIDEWATER_INSECURE", num_args = 0, default_missing_value = "true")]
     pub insecure: Option<bool>,

@@ -1,13 +1,14 @@
 //! A log in a folder that the nodes of one machine share, however many of them are coordinators.
 //!
 //! It has three seats, so that damage is mended. Whoever has the folder's lock hosts all of them, on ports of the system's
-//! choosing, and another coordinator takes over when that process ends.
+//! choosing, and another coordinator takes over when that process ends. A lock outlives a freeze, so a coordinator keeps
+//! only one seat in its own process, and starts a *keeper* for each of the others.
 //!
 //! | | |
 //! |---|---|
 //! | `seat-N/` | A seat, laid out as a coordinator's `dir` would be |
+//! | `seat-N.address` | Where it listens |
 //! | `lock` | Held by the host |
-//! | `addresses` | Where each seat listens, one on a line |
 
 use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
@@ -16,12 +17,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{select_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tidewater_command::fatal::fatal;
 use tidewater_host::{Address, Host, Network, Unreachable};
-use tidewater_settings::Settings;
+use tidewater_process::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
+use tidewater_settings::{LogPlace, Settings};
 use tidewater_transport::TcpNetwork;
 use tokio::time::sleep;
 
@@ -30,9 +34,11 @@ use super::{POLL_INTERVAL, Seat};
 
 /// Each is the name of a seat's folder, and what stands for its address.
 pub const SEATS: [&str; 3] = ["seat-0", "seat-1", "seat-2"];
-const ADDRESSES_FILE: &str = "addresses";
 /// After so long the addresses are read again.
 const ADDRESSES_LIFE: Duration = Duration::from_millis(50);
+/// The hidden command that runs [`keep_seat`], and the variable that has its [`Keeper`].
+pub const KEEPER_COMMAND: &str = "keep-seat";
+const KEEPER_VARIABLE: &str = "TIDEWATER_KEEPER";
 
 /// The seats' folders, in their order.
 pub fn seat_dirs(folder: &Path) -> [PathBuf; 3] {
@@ -53,79 +59,174 @@ pub fn try_lock(folder: &Path, name: &str) -> Result<Option<File>> {
     lock().with_context(|| format!("cannot use the log in {}", folder.display()))
 }
 
-/// A process that may host a folder's seats.
-pub struct FolderHost {
-    folder: PathBuf,
-    /// Where its ports are to listen, and what others call that.
-    interface: (IpAddr, Option<String>),
-    hosted: OnceLock<(OwnSeats, File)>,
+/// Where seats listen.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Interface {
+    /// The system chooses the ports.
+    pub address: IpAddr,
+    /// What others call it, if not the same.
+    pub advertised: Option<String>,
 }
 
-impl FolderHost {
-    /// It hosts nothing yet.
-    pub fn new(folder: &Path, interface: IpAddr, advertised_host: Option<&str>) -> Self {
-        Self { folder: folder.into(), interface: (interface, advertised_host.map(Into::into)), hosted: OnceLock::new() }
+impl Interface {
+    fn placing(&self, dir: PathBuf) -> Placing<'_> {
+        Placing { dir, listen: SocketAddr::new(self.address, 0), advertise: self.advertised.as_deref() }
     }
+}
 
-    /// Takes the seats and waits for their elections, unless another process has them. Says which.
-    pub async fn try_take(&self, settings: &Settings, host: &Host, accepts_loss: bool) -> Result<bool> {
-        let Some(lock) = try_lock(&self.folder, "lock")? else { return Ok(false) };
-        let (interface, advertise) = (self.interface.0, self.interface.1.as_deref());
-        let placings =
-            seat_dirs(&self.folder).map(|dir| Placing { dir, listen: SocketAddr::new(interface, 0), advertise });
-        let seats = OwnSeats::take(settings, &placings, accepts_loss).await?;
-        // In its place, so that a full disk has room for it. A reader that meets half of it reads again in a moment.
-        let (path, lines) = (self.folder.join(ADDRESSES_FILE), seats.addresses().join("\n") + "\n");
-        fs::write(&path, lines).with_context(|| format!("cannot write {}", path.display()))?;
-        let (seats, _) = self.hosted.get_or_init(|| (seats, lock));
-        seats.await_leaders(host).await.map_err(fatal).map(|()| true)
-    }
+/// All of a folder's seats, in this process.
+pub struct TakenFolder {
+    seats: OwnSeats,
+    lock: File,
+}
 
-    /// Hosts the seats from whenever no other process does.
-    pub async fn stand_by(&self, settings: &Settings, host: &Host, accepts_loss: bool) -> Result<Infallible> {
-        while !self.try_take(settings, host, accepts_loss).await? {
-            sleep(POLL_INTERVAL).await;
-        }
-        tracing::info!("this coordinator keeps the log in {}", self.folder.display());
-        Ok(futures::future::select_all(self.seats().iter().map(|seat| Box::pin(seat.report_trouble()))).await.0)
-    }
-
-    /// Those that it hosts, which are all or none.
-    pub fn seats(&self) -> &[Seat] {
-        self.hosted.get().map_or(&[], |(seats, _)| seats.all())
+impl TakenFolder {
+    /// Takes the seats and waits for their elections, unless another process has them.
+    pub async fn try_take(
+        folder: &Path,
+        interface: &Interface,
+        settings: &Settings,
+        host: &Host,
+        accepts_loss: bool,
+    ) -> Result<Option<Self>> {
+        let Some(lock) = try_lock(folder, "lock")? else { return Ok(None) };
+        let dirs = seat_dirs(folder);
+        let seats = OwnSeats::take(settings, &dirs.clone().map(|dir| interface.placing(dir)), accepts_loss).await?;
+        dirs.iter().zip(seats.addresses()).try_for_each(|(dir, address)| write_address(dir, address))?;
+        seats.await_leaders(host).await.map_err(fatal)?;
+        Ok(Some(Self { seats, lock }))
     }
 
     /// Returns once another process can take them.
     pub async fn leave(self) -> Result<()> {
-        match self.hosted.into_inner() {
-            Some((seats, _lock)) => seats.leave().await,
-            None => Ok(()),
-        }
+        self.seats.leave().await
     }
 }
 
-/// Reaches a folder's seats by their names, wherever their host has said that they listen.
-pub(super) struct FolderNetwork {
-    file: PathBuf,
-    network: TcpNetwork,
-    /// The file's lines, and when it was read.
-    known: Mutex<Option<(Vec<Address>, Instant)>>,
+/// A coordinator that may host a folder's seats.
+pub struct FolderHost {
+    folder: PathBuf,
+    interface: Interface,
+    binary: OwnBinary,
+    own: OnceLock<Seat>,
 }
+
+impl FolderHost {
+    /// It hosts nothing yet.
+    pub fn new(folder: &Path, interface: Interface) -> Result<Self> {
+        Ok(Self { folder: folder.into(), interface, binary: OwnBinary::find()?, own: OnceLock::new() })
+    }
+
+    /// Hosts the seats from whenever no other process does. Use it on the main thread, with which the keepers end.
+    pub async fn stand_by(&self, settings: &Settings, host: &Host, accepts_loss: bool) -> Result<Infallible> {
+        let TakenFolder { seats, lock: _lock } = loop {
+            match TakenFolder::try_take(&self.folder, &self.interface, settings, host, accepts_loss).await? {
+                Some(taken) => break taken,
+                None => sleep(POLL_INTERVAL).await,
+            }
+        };
+        tracing::info!("this coordinator keeps the log in {}", self.folder.display());
+        let mut others = seats.into_seats();
+        let own = self.own.get_or_init(|| others.remove(0));
+        let all = || others.iter().chain([own]);
+        // A seat that counts still does in another process, so a keeper needs nobody's word for its disk.
+        let soundness = async {
+            while all().any(|seat| seat.trouble().is_some()) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = soundness => {}
+            (never, ..) = select_all(all().map(|seat| Box::pin(seat.report_trouble()))) => match never {},
+        }
+        try_join_all(others.into_iter().map(Seat::stop)).await?;
+
+        let mut keepers = Supervisor::new(None);
+        for number in 1..SEATS.len() {
+            keepers.keep(self.keeper(number, settings)?);
+        }
+        tokio::select! {
+            error = keepers.run() => Err(error),
+            never = own.report_trouble() => Ok(never),
+        }
+    }
+
+    /// The one in its own process, while it is the host.
+    pub fn seats(&self) -> &[Seat] {
+        self.own.get().map_or(&[], std::slice::from_ref)
+    }
+
+    fn keeper(&self, number: usize, settings: &Settings) -> Result<Node> {
+        let (cluster, security) = (settings.cluster.clone(), settings.security.clone());
+        let settings = Settings { cluster, security, ..Settings::default() };
+        let keeper = toml::to_string(&Keeper { number, interface: self.interface.clone(), settings })?;
+        let binary = self.binary.clone();
+        let launch = Box::new(move || {
+            let mut command = binary.command();
+            command.arg(KEEPER_COMMAND).env(KEEPER_VARIABLE, &keeper);
+            command
+        });
+        let (name, dir) = (format!("the keeper of {}", SEATS[number]), self.folder.join(SEATS[number]));
+        Ok(Node { name, role: "keeper", replica: None, zone: None, dir, output: None, launch })
+    }
+}
+
+/// What a keeper is told. It does not read the settings' file, which may have changed since its coordinator did.
+#[derive(Serialize, Deserialize)]
+struct Keeper {
+    number: usize,
+    interface: Interface,
+    settings: Settings,
+}
+
+/// Keeps the one seat that a [`FolderHost`] has started this process for.
+pub async fn keep_seat() -> Result<()> {
+    let stop = stop_requested()?;
+    let told = std::env::var(KEEPER_VARIABLE).context("only a coordinator starts this")?;
+    let Keeper { number, interface, settings } = toml::from_str(&told)?;
+    let (LogPlace::Folder(folder), Some(name)) = (settings.cluster.log_place()?, SEATS.get(number)) else {
+        bail!("no folder has such a seat");
+    };
+    let placing = interface.placing(folder.join(name));
+    let (seat, address) = placing.take(&settings, number).await?;
+    write_address(&placing.dir, &address)?;
+    tokio::select! {
+        never = seat.report_trouble() => match never {},
+        () = stop => Ok(()),
+    }
+}
+
+fn address_file(seat_dir: &Path) -> PathBuf {
+    seat_dir.with_extension("address")
+}
+
+/// In its place, so that a full disk has room for it. A reader that meets half of it reads again in a moment.
+fn write_address(seat_dir: &Path, address: &Address) -> Result<()> {
+    let file = address_file(seat_dir);
+    fs::write(&file, format!("{address}\n")).with_context(|| format!("cannot write {}", file.display()))
+}
+
+/// Reaches a folder's seats by their names, wherever they have said that they listen.
+pub(super) struct FolderNetwork {
+    files: [PathBuf; 3],
+    network: TcpNetwork,
+    /// What the files say, and when they were read.
+    known: Mutex<Option<(Addresses, Instant)>>,
+}
+
+type Addresses = [Option<Address>; 3];
 
 impl FolderNetwork {
     pub fn new(folder: &Path, network: TcpNetwork) -> Self {
-        Self { file: folder.join(ADDRESSES_FILE), network, known: Mutex::default() }
+        Self { files: seat_dirs(folder).map(|dir| address_file(&dir)), network, known: Mutex::default() }
     }
 
     fn address_of(&self, seat: &Address) -> Option<Address> {
         let mut known = self.known.lock().expect("no holder panics");
         known.take_if(|(_, read_at)| read_at.elapsed() > ADDRESSES_LIFE);
-        let (addresses, _) = known.get_or_insert_with(|| {
-            let text = fs::read_to_string(&self.file).unwrap_or_default();
-            let whole_lines = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
-            (whole_lines.map(Address::from).collect(), Instant::now())
-        });
-        addresses.get(SEATS.iter().position(|name| *name == &**seat)?).cloned()
+        let read = |file: &PathBuf| fs::read_to_string(file).ok()?.strip_suffix('\n').map(Address::from);
+        let (addresses, _) = known.get_or_insert_with(|| (self.files.each_ref().map(read), Instant::now()));
+        addresses[SEATS.iter().position(|name| *name == &**seat)?].clone()
     }
 }
 

@@ -28,6 +28,17 @@ pub struct Placing<'a> {
     pub advertise: Option<&'a str>,
 }
 
+impl Placing<'_> {
+    /// Takes the seat that has this `number`, and serves its port.
+    pub(super) async fn take(&self, settings: &Settings, number: usize) -> Result<(Seat, Address)> {
+        let threads = SeatThreads::start()?;
+        let (server, address) = threads.listen(settings, self.listen, self.advertise)?;
+        let seat = Seat::take(threads, settings, number, &self.dir).await?;
+        seat.serve(server, None);
+        Ok((seat, address))
+    }
+}
+
 /// Every seat, in this process.
 pub struct OwnSeats {
     seats: Vec<Seat>,
@@ -39,10 +50,7 @@ impl OwnSeats {
     /// Takes the seats of these settings, which have a placing each.
     pub async fn take(settings: &Settings, placings: &[Placing<'_>], accepts_loss: bool) -> Result<Self> {
         let take = async |(number, placing): (usize, &Placing<'_>)| {
-            let threads = SeatThreads::start()?;
-            let (server, address) = threads.listen(settings, placing.listen, placing.advertise)?;
-            let seat = Seat::take(threads, settings, number, &placing.dir).await?;
-            seat.serve(server, None);
+            let (seat, address) = placing.take(settings, number).await?;
             if accepts_loss {
                 seat.vouch();
             }
@@ -55,6 +63,10 @@ impl OwnSeats {
     /// In their order.
     pub fn all(&self) -> &[Seat] {
         &self.seats
+    }
+
+    pub(super) fn into_seats(self) -> Vec<Seat> {
+        self.seats
     }
 
     /// Where each is reached.
