@@ -72,7 +72,9 @@ class Honest:
         self.download("broken off", 0, 5).update(again=True, status=None, records=["record 1", "record 2"])
         self.exchange("saved", "checkpoint", cutoff=5, failing=False)
 
-        self.faults = [{"machine": n, "role": "coordinator", "fault": "freeze", "start": 90, "end": 99} for n in range(3)]
+        self.faults = [
+            {"machine": n, "role": "coordinator", "fault": "freeze", "start": 90, "end": 99} for n in range(3)
+        ]
         self.exchange("stalled", "write", batch="calls", status=None, start=91, end=92)
         flags = [row for name in ("flags", "repeat") for row in self.events[name]["rows"] if row[2] != "insert"]
         self.audit_log = [

@@ -23,7 +23,8 @@ async fn result(cluster: &Cluster, id: u64, program: &str) -> Value {
 
 #[tokio::test]
 async fn five_algorithms_are_read_exported_and_verified_before_and_after_a_recovery() {
-    let cluster = start(&["--workers", "3", "--programs", "wcc,bfs:source=2,sssp:source=2,lcc,kcore"]).await;
+    let cluster =
+        start(&["--workers", "3", "--programs", "wcc,bfs:source=2,sssp:source=2,lcc,kcore", "--repairs=false"]).await;
     apply(&cluster, "calls", &test_vector()).await;
     for is_recovered in [false, true] {
         if is_recovered {

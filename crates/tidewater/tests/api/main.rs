@@ -116,7 +116,8 @@ async fn await_position(cluster: &Cluster, position: Position) {
     }
 }
 
-/// Kills a worker, and waits until the first gateway answers from a later epoch.
+/// Kills a worker, and waits until the first gateway answers from a later epoch. The cluster needs `--repairs=false`, or
+/// it would go on in the same epoch whenever the worker is slow to return.
 async fn recover_from_a_kill(cluster: &Cluster, name: &str) {
     let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
     let mut status = client.status(Wanted::LATEST).await.unwrap();

@@ -17,7 +17,7 @@ pub(super) async fn rows(cluster: &Cluster, sql: &str) -> Value {
 
 #[tokio::test]
 async fn a_query_and_every_inquiry_answer_from_a_pin_until_it_is_lost() {
-    let cluster = start(&["--workers", "3", "--programs", "fraud,bfs:source=5"]).await;
+    let cluster = start(&["--workers", "3", "--programs", "fraud,bfs:source=5", "--repairs=false"]).await;
     apply(&cluster, "vector", &test_vector()).await;
     let pinned = post(&cluster, "/v1/pins", "application/json", "").await.json();
     let pin = format!("pin={}", pinned["pin"].as_str().unwrap());

@@ -108,7 +108,7 @@ async fn a_pin_holds_one_superstep_while_later_ones_go_on() {
 
 #[tokio::test]
 async fn a_pin_that_a_recovery_has_ended_is_gone_and_not_worth_trying_again() {
-    let cluster = start(&["--workers", "2"]).await;
+    let cluster = start(&["--workers", "2", "--repairs=false"]).await;
     apply(&cluster, "a", &test_vector()).await;
     let pinned = post(&cluster, "/v1/pins", "", "").await.json();
     recover_from_a_kill(&cluster, "worker-1").await;

@@ -37,7 +37,7 @@ async fn a_first_import_that_is_not_served_yet_is_reported_as_loading() {
 
 #[tokio::test]
 async fn a_restarted_gateway_tells_the_same_history() {
-    let cluster = start(&["--workers", "2"]).await;
+    let cluster = start(&["--workers", "2", "--repairs=false"]).await;
     recover_from_a_kill(&cluster, "worker-1").await;
     let history = async || get(&cluster, "/v1/timeline").await.json()["epochs"].as_array().unwrap().clone();
     let is_final = |epoch: &Value| epoch["dated"] == true && !epoch["ready_ms"].is_null();

@@ -86,8 +86,18 @@ fn calls(src: u64, callees: std::ops::Range<u64>, time: u32) -> Vec<Change> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_alert_outlasts_dips_and_restarts_and_closes_for_a_mark_its_until_or_a_quiet_day() {
-    let cluster =
-        start(&["--workers", "2", "--programs", "suspicion,degrees", "--window", "7d", "--until", "2024-04-01"]).await;
+    let cluster = start(&[
+        "--workers",
+        "2",
+        "--programs",
+        "suspicion,degrees",
+        "--window",
+        "7d",
+        "--until",
+        "2024-04-01",
+        "--repairs=false",
+    ])
+    .await;
     let when = "out_degree >= 3 AND in_degree <> 1 AND NOT cleared";
     run(&cluster, &["rule", "create", "busy", "--when", when, "--until", "in_degree = 2 -- rung back"]).unwrap();
     let old = async |source: &str, changes: Vec<Change>| {

@@ -237,10 +237,13 @@ async fn seats_are_backed_up_restored_and_rebuilt_and_do_not_start_without_most_
     assert!(tidewater(&["backup", "--out", &place, "--url", &cluster.gateways()[0]]).status().unwrap().success());
     extend_and_check(&cluster.client(), 1).await;
     cluster.crash();
-    for number in 0..2 {
-        fs::remove_dir_all(cluster.dir().join(format!("data/coordinator-{number}/log"))).unwrap();
-    }
+    let logs = [0, 1].map(|number| cluster.dir().join(format!("data/coordinator-{number}/log")));
+    let away = cluster.dir().join("away");
+    fs::remove_dir_all(&logs[0]).and_then(|()| fs::rename(&logs[1], &away)).unwrap();
     assert_no_start(&mut cluster, &ONE_WORKER, "coordinator-1 have lost it");
+    let mut refused = Process::spawn(tidewater(&["rebuild", "--dir"]).arg(cluster.dir()));
+    assert!(!refused.wait().success() && refused.output().contains("--accept-loss"), "{}", refused.output());
+    fs::remove_dir_all(&logs[1]).and_then(|()| fs::rename(&away, &logs[1])).unwrap();
     assert!(tidewater(&["rebuild", "--dir"]).arg(cluster.dir()).status().unwrap().success());
     cluster.resume(&ONE_WORKER);
     extend_and_check(&cluster.client(), 2).await;

@@ -198,7 +198,8 @@ async fn new_seats_take_a_rebuild_and_a_backup() {
     drop(running);
 
     let backup = machines.path("backup").display().to_string();
-    let rebuild = ["rebuild", "--into=replicated://rebuilt"];
+    let most = [0, 2, 4].map(|number| format!("--seat={}", machines.home(number).join("data/coordinator").display()));
+    let rebuild = ["rebuild", "--into=replicated://rebuilt", &most[0], &most[1], &most[2]];
     let restore = ["restore", &backup, "--no-wait", "--log=replicated://restored"];
     for (log, filling, next) in [("rebuilt", &rebuild[..], 2), ("restored", &restore, 1)] {
         let log = format!("--log=replicated://{log}");

@@ -47,7 +47,9 @@ def _frames(content):
 
 def replicas(history, verdict):
     """Nothing is both sent and acknowledged while three of the five coordinators are frozen."""
-    frozen = [fault for fault in history.faults if fault["role"] == "coordinator" and fault["fault"].startswith("freeze")]
+    frozen = [
+        fault for fault in history.faults if fault["role"] == "coordinator" and fault["fault"].startswith("freeze")
+    ]
     for write in history.events["write"]:
         start, end = history.unix(write["start"]), history.unix(write["end"])
         if len({fault["machine"] for fault in frozen if fault["start"] < start and end < fault["end"]}) >= 3:

@@ -114,7 +114,9 @@ impl fmt::Display for Health {
             Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
             Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
-            Self::LogDown(log) => write!(out, "{log} does not answer, or takes no writes"),
+            Self::LogDown(log) => {
+                write!(out, "{log} does not answer, or takes no writes, as when too few coordinators answer")
+            }
             Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
             Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
             Self::Unstable { epochs, reason } => write!(out, "{epochs} epochs began lately, the last because {reason}"),

@@ -5,7 +5,7 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rules_feed_names_its_rule_and_sends_every_match_at_first_and_after_a_gap() {
     let kafka = Kafka::start();
-    let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud"]).await;
+    let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud", "--repairs=false"]).await;
     kafka.create("alerts", 1).await;
     let reader = kafka.reader("alerts");
     let next = async || serde_json::from_slice::<Value>(reader().await.payload().unwrap()).unwrap();
