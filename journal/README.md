@@ -26,6 +26,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [without-witnesses](without-witnesses.md) | What took the witnesses' place, what is no longer noticed, making room in the seats, and a guard for each old bug |
 | [hosting-the-log](hosting-the-log.md) | Seats in the coordinators, founding, converting the old logs, compression, and the whole cluster on the new log |
 | [one-kind-of-log](one-kind-of-log.md) | What became of a folder as `log`, reading stopped brokers without Java, and the fault tests that had no counterpart |
+| [rounds-of-the-log](rounds-of-the-log.md) | Why appends were slow between machines, and taking records in rounds |
+| [admission-at-the-leader](admission-at-the-leader.md) | Quotas in the place of grants, leases and bookings, and refusing by the time to drain |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |
 | [memory](memory.md) | Where a worker's bytes go, and how 122 an edge became 90 |

@@ -1,6 +1,6 @@
 //! What the engine needs from the world around it: logs, a store, a network and a clock.
 //!
-//! The engine is written against these interfaces alone. A real node supplies Kafka, S3, TCP and tokio; the simulator
+//! The engine is written against these interfaces alone. A real node supplies the voters, S3, TCP and tokio; the simulator
 //! supplies versions that live in memory and fail on a seeded schedule.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]

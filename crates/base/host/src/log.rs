@@ -14,7 +14,7 @@ pub const RECORD_BYTES_MAX: usize = 2 << 20;
 pub struct Entry {
     /// Positions start at 1 and have no gaps.
     pub position: Position,
-    /// What was appended. It is empty at a position that the log has used for itself, as Kafka does for markers.
+    /// What was appended. It is empty at a position that the log has used for itself.
     pub payload: Bytes,
 }
 
@@ -33,7 +33,7 @@ pub enum LogError {
 }
 
 impl LogError {
-    /// The words by which a reason shows that the log only seems too short, as it does to whoever reaches a deposed broker.
+    /// The words by which a reason shows that the log only seems too short, as it does to whoever reaches a deposed leader.
     pub const SHORTFALL: &str = "ends before position";
 }
 
@@ -49,7 +49,7 @@ pub trait Log: Send + Sync {
         self.append(payload).await.map(Some)
     }
 
-    /// The position of the last record, or 0, on one broker's word. A deposed broker answers too, so nothing final may
+    /// The position of the last record, or 0, on one leader's word. A deposed leader answers too, so nothing final may
     /// rest on this: only an append, or [`Log::proven_end`], tells where the end is.
     async fn end_hint(&self) -> Result<Position, LogError>;
 

@@ -2,7 +2,7 @@
 //!
 //! No gateway shows a superstep before the control log has it as complete. So whoever has read that log up to its true
 //! end knows a superstep which is at least as recent as any answer so far, and which the homes or their backups have.
-//! No worker is asked whether it is the newest, so this holds through a recovery. On Kafka it takes an append.
+//! No worker is asked whether it is the newest, so this holds through a recovery. It takes one round trip to the voters.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! The one door into the update log: whether a write may be logged, and logging it.
 //!
 //! Every write meets the same budgets, whatever its kind: the [backlog](admission) that supersteps have yet to apply,
-//! the workers' [memory](room), its token's [sources and gaps](owners), and an analyst's allowance of the log.
+//! the workers' [memory](memory_admission), its token's [sources and gaps](owners), and an analyst's allowance of the log.
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
