@@ -376,6 +376,20 @@ mod tests {
         }
     }
 
+    /// A zone is lost with the log's leader, and with a replica whose figures were just behind the other's.
+    #[tokio::test]
+    async fn a_count_satisfies_a_new_leader_though_the_figures_have_gone_back_to_a_slower_replicas() {
+        let (log, room, record) = (MemoryCluster::default().host().updates, MemoryAdmission::default(), inserts());
+        for _ in 0..3 {
+            log.append(record.encode()).await.unwrap();
+        }
+        room.forget_until(2);
+        let slower = summary(1, 500, 1);
+        room.count(&*log, &slower, KEY).await.unwrap();
+        let quota = room.reserve(Demand::of(&record, 0), None, None, &slower).unwrap().unwrap().quota;
+        assert!(tidewater_host::Spending::after(3).take(quota, 4));
+    }
+
     #[tokio::test]
     async fn workers_that_have_no_edge_to_give_up_still_have_a_little_room_for_marks_and_ids() {
         let flags = batch(Change::Flag(1));
