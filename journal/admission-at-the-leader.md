@@ -30,14 +30,16 @@ A token may have 20,000 runs of ids on their way through one gateway, which is b
 The leader keeps running totals for its own term, and compares. That is 30 lines without I/O, which the log's simulation runs. If it says no, the gateway reads the log, charges those records more closely, and tries again or refuses.
 
 **It is exact through a change of leader because nothing is handed over.** A new leader knows nothing before its first entry, and says no to any quota that begins earlier. The gateway then counts those records itself.
-So the first write of each gateway after an election costs three more round trips, and a read of whatever no superstep has. The test has eight writers share room for 150 records through three elections. They take 150, and 287 if a new leader takes the past to be free.
+So the first write of each gateway after an election costs three more round trips, and a read of what it has not counted. That is little, since a gateway counts twice a second while supersteps are behind. The test has eight writers share room for 150 records through three elections. They take 150, and 287 if a new leader takes the past to be free.
 
 **The time to drain** is the updates that wait, from all gateways, over the supersteps' pace. Supersteps that keep up go as fast as updates come, so a burst after a quiet hour would seem to need days. The pace therefore counts only after two seconds of being behind, and until then the oldest update's age stands in.
 Imports are refused from 5 s, streams from 30, and marks and reservations never. A stall refuses no chunk, since the supersteps may be waiting for that very import.
+
+A reader (a model) found three faults in the first version. A quota named no term, so a deposed leader could refuse for good what a later one had taken. After an election each gateway read the whole backlog, however long. And with the figures of a slower replica no count could satisfy a new leader.
 
 ## What remains
 
 - Every gateway reads and decodes the whole stream. It reads from a follower, so that costs the leader nothing, but it is a leg more for each acknowledgement.
 - The whole-cluster simulator has its own gateway, so it runs neither the charges nor the rule for draining. Those have tests of their own.
 - A gateway that has heard of no superstep still takes only one batch of inserts on trust.
-- With many workers behind by a long import, the count after an election reads all of that import's records. That was not measured.
+- With several replicas, the one whose figures decide may be a moment behind the one that decided before. The records between the two are then charged to neither, as before.

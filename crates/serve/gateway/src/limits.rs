@@ -251,6 +251,8 @@ pub const IMPORT_DRAIN_MAX: Duration = Duration::from_secs(5);
 pub const LAG_BYTES_MAX: u64 = 1 << 30;
 /// So many imported rows may wait in any cluster.
 pub const LAG_ROWS_MIN: u64 = 16_000_000;
+/// A gateway counts the room that others' writes take once they have waited about this long for a superstep.
+pub const COUNTING_PAUSE: Duration = Duration::from_millis(500);
 /// A write is refused once others have taken its room so often, just as it was to be logged.
 pub const QUOTA_ATTEMPTS_MAX: usize = 8;
 /// Chunks wait in the store, and are best applied all at once.

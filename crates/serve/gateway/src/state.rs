@@ -114,6 +114,7 @@ impl GatewayState {
             never = keep_collecting(&self.0.cluster) => match never {},
             Err(failure) = frontend.ensure_window_end() => failure,
             never = self.0.metrics.census.keep_taking(&self.0.cluster, &self.0.scorers, self.numbering()) => match never {},
+            never = self.0.writes.keep_counting() => match never {},
             never = self.clean_up(reader) => match never {},
         }
     }
@@ -123,7 +124,6 @@ impl GatewayState {
             sleep(CLEANUP_INTERVAL).await;
             self.0.pins.named().release_idle(Instant::now());
             self.0.security.forget_idle_accounts();
-            self.0.writes.forget_applied();
             reader.control().read(|state| self.0.metrics.note_checkpoints(state));
         }
     }

@@ -227,7 +227,8 @@ pub struct Append {
     pub id: RecordId,
     /// This was committed before the record was first sent, so any copy of it lies later.
     pub after: Position,
-    pub quota: Option<Quota>,
+    /// With the term of the one leader that may judge it, so that the client knows whose refusal is the last word.
+    pub quota: Option<(u64, Quota)>,
     pub payload: Bytes,
 }
 

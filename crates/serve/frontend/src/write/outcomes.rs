@@ -84,6 +84,11 @@ impl Outcomes {
         self.look(self.reader.control().read(|state| state.declared().cutoff), |_| ()).await.map(drop)
     }
 
+    /// How far the log has been followed.
+    pub fn position(&self) -> Position {
+        self.known.with(|known| known.position)
+    }
+
     /// Looks at the sources as of this position or a later one, which is returned too.
     pub async fn look<T>(
         &self,

@@ -124,10 +124,8 @@ impl MemoryAdmission {
                  number, whatever its memory_limit",
             )
         })?;
-        // The records that a later superstep has are in neither these figures nor the ledger.
-        let counted = if ledger.applied > summary.stamp.cutoff { summary.stamp.cutoff } else { ledger.counted };
-        let quota =
-            Quota { cost: [charge.bytes, charge.marks], counted, slack: [spare_bytes.min(spare_slots), spare_marks] };
+        let slack = [spare_bytes.min(spare_slots), spare_marks];
+        let quota = Quota { cost: [charge.bytes, charge.marks], counted: ledger.counted, slack };
         ledger.waiting.add(charge);
         Ok(Some(Reservation { room: self, charge, sketch, quota }))
     }

@@ -18,6 +18,7 @@ mod unlogged;
 mod unsent_credits;
 mod unsent_nodes;
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -54,7 +55,7 @@ pub use self::unsent_nodes::UnsentNodes;
 use crate::GatewayConfig;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
-use crate::limits::{Allowance, ORDER_BYTES, QUOTA_ATTEMPTS_MAX, RECORD_OVERHEAD_BYTES};
+use crate::limits::{Allowance, COUNTING_PAUSE, ORDER_BYTES, QUOTA_ATTEMPTS_MAX, RECORD_OVERHEAD_BYTES};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
@@ -396,11 +397,28 @@ impl Writes {
         self.admission().lag(Instant::now())
     }
 
-    /// Drops what is known of records that a superstep now includes.
-    pub fn forget_applied(&self) {
-        if let Some((summary, _)) = self.cluster.memory() {
-            self.room.forget_until(summary.stamp.cutoff);
+    /// Drops what is known of records that a superstep now includes, and counts the others while supersteps are behind. A
+    /// new leader of the log has every write wait for that count, so little must be left to it.
+    pub async fn keep_counting(&self) -> Infallible {
+        let mut logged = 0;
+        loop {
+            tokio::time::sleep(COUNTING_PAUSE).await;
+            if let Some((summary, _)) = self.cluster.memory() {
+                self.room.forget_until(summary.stamp.cutoff);
+                if summary.stamp.cutoff < logged {
+                    // A write that needs it tries again, and is told what is wrong.
+                    drop(self.count_room().await);
+                }
+            }
+            if let Ok(outcomes) = self.cluster.outcomes().await {
+                logged = outcomes.position();
+            }
         }
+    }
+
+    async fn count_room(&self) -> Result<(), Refusal> {
+        let Some((summary, _)) = self.cluster.memory() else { return Ok(()) };
+        self.room.count(self.cluster.update_log().await?, &summary, self.sketch_key().unwrap_or_default()).await
     }
 
     /// A gateway that has heard of no superstep knows nothing of the room, and the workers may be recovering at their
@@ -434,9 +452,7 @@ impl Writes {
                 return Ok(position);
             }
             drop(reservation);
-            if let Some((summary, _)) = self.cluster.memory() {
-                self.room.count(writer.log(), &summary, self.sketch_key().unwrap_or_default()).await?;
-            }
+            self.count_room().await?;
             room = self.reserve_room(room.demand, room.sketch, room.is_placed).await?;
         }
         Err(Refusal::busy("other writes keep taking the last room in the workers' memory (memory_limit)"))

@@ -126,6 +126,7 @@ impl Client {
             let (leader, committed) = voters.leader().await?;
             let after = sent_after.unwrap_or(committed);
             last_term = leader.term.max(last_term);
+            let quota = quota.map(|quota| (leader.term, quota));
             let request = Request::Append(Append { id, after, quota, payload: payload.clone() });
             let call = async { Some(voters.call(leader.seat, request).await) };
             let give_up = async {

@@ -78,7 +78,7 @@ impl Node {
     }
 
     fn place(&mut self, Append { id, after, quota, payload }: Append) -> Result<Position, Answer> {
-        if !self.is_in_office() {
+        if !self.is_in_office() || quota.is_some_and(|(term, _)| term != self.raft.term) {
             return Err(Answer::Elsewhere);
         }
         if let Some(position) = self.repeats.position_of(id) {
@@ -99,7 +99,7 @@ impl Node {
         let (at, is_short_of_room) = (self.next_point(), self.is_short_of_room());
         let proposal = Proposal { log: self.log, position: at.index, payload: &payload, is_short_of_room };
         (self.config.admit)(&proposal).map_err(Answer::Refused)?;
-        if quota.is_some_and(|quota| !self.spending.take(quota, at.index)) {
+        if quota.is_some_and(|(_, quota)| !self.spending.take(quota, at.index)) {
             return Err(Answer::OverQuota);
         }
         self.propose(&Frame::record(at, id, &payload));

@@ -9,8 +9,9 @@ use futures::future::join_all;
 use tidewater_host::{Disk, Log, LogError, LogName, Quota, RECORD_BYTES_MAX, Service};
 
 use super::cluster::{CLIENTS, Cluster, LOG, MARGIN_BYTES, ms};
+use crate::frame::RecordId;
 use crate::rules::Point;
-use crate::wire::{ANSWER, Answer, Body, Envelope, Kind};
+use crate::wire::{ANSWER, Answer, Append, Body, Envelope, Kind};
 use crate::{Client, SeatWriter, Seating};
 
 #[test]
@@ -160,6 +161,20 @@ fn writers_that_share_some_room_take_exactly_that_through_changes_of_leader() {
         cluster.finish(writing);
         cluster.settle();
         assert_eq!(taken(&cluster), ROOM, "seed {seed}");
+    }
+}
+
+/// Otherwise a deposed leader of a term between the two could refuse, for good, a record that this one has taken.
+#[test]
+fn a_leader_takes_no_record_with_a_quota_that_was_meant_for_an_earlier_term() {
+    let mut cluster = Cluster::new(3);
+    let (counted, leader) = (cluster.append("before"), cluster.leader().unwrap());
+    let (term, quota) = (cluster.status(leader).term, Quota { cost: [1, 0], counted, slack: [9, 0] });
+    for (number, (term, is_taken)) in (0..).zip([(term - 1, false), (term, true)]) {
+        let (id, quota) = (RecordId { writer: 7, number }, Some((term, quota)));
+        let append = Append { id, after: counted, quota, payload: "record".into() };
+        let answer = cluster.voter(leader).groups[LOG].with(|node| node.append(append)).unwrap();
+        assert_eq!(matches!(cluster.finish(answer), Answer::Appended(_)), is_taken);
     }
 }
 
