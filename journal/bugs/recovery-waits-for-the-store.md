@@ -4,7 +4,7 @@ Admitted in the project's own records, and shown again by a developer (a model).
 
 ## How it shows
 
-Of two workers, one loses its disk while the store is down. Writes are acknowledged, and results stand still until the store is back. Then they catch up, and nothing is lost.
+A worker loses its disk while the store is down, and the loss takes a new epoch: the leader is lost, say, or `repairs = false`. Writes are acknowledged, and results stand still until the store is back. Then they catch up, and nothing is lost.
 
 ## Cause
 

@@ -40,7 +40,7 @@ async fn programs_after_writes(cluster: &Cluster, name: &str) -> Vec<String> {
 
 #[tokio::test]
 async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
-    let options = ["--workers", "2", "--replicas", "2", "--programs", "fraud"];
+    let options = ["--workers", "2", "--replicas", "2", "--repairs=false", "--programs", "fraud"];
     let mut cluster = start(&options).await;
     apply(&cluster, "calls", &ring_and_victims()).await;
     fs::write(cluster.dir().join("model.json"), shortened_model()).unwrap();
@@ -69,7 +69,7 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
     // The same settings as before do not undo it, and new ones are served from the start.
     for (programs, served) in [("fraud", "suspicion"), ("cdlp", "cdlp")] {
         cluster.supervisor().stop();
-        cluster.resume(&[&options[..5], &[programs]].concat());
+        cluster.resume(&[&options[..6], &[programs]].concat());
         assert_eq!(programs_after_writes(&cluster, programs).await, [served]);
     }
 }

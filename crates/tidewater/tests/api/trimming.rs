@@ -113,12 +113,25 @@ async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one
     assert_eq!(edges(&cluster).await, expected);
 }
 
-/// Two workers keep no pieces of each other, so the store has the only other copy of the lost share.
+#[tokio::test]
+async fn a_refill_from_a_trimmed_log_needs_no_store() {
+    lose_a_disk_while_the_store_is_out(true).await;
+}
+
+/// Without repairs no worker has a copy of another's share, so the store has the only one.
 #[tokio::test]
 #[should_panic(expected = "results wait for the store")]
 async fn open_bug_a_recovery_from_a_trimmed_log_waits_for_all_of_an_outage_of_the_store() {
-    let cluster = start(&["--workers=2", "--placement=hash", "--trim-after=10ms", "--checkpoint-interval=100ms"]).await;
+    lose_a_disk_while_the_store_is_out(false).await;
+}
+
+async fn lose_a_disk_while_the_store_is_out(has_repairs: bool) {
+    let repairs = format!("--repairs={has_repairs}");
+    let cluster =
+        start(&["--workers=2", "--placement=hash", "--trim-after=10ms", "--checkpoint-interval=100ms", &repairs]).await;
     trim_past(&cluster, apply(&cluster, "first", &test_vector()).await).await;
+    let protected = async || cluster.client().status(Wanted::LATEST).await.unwrap().value.repairs.protected_workers;
+    eventually("both workers to be protected", async || !has_repairs || protected().await == 2).await;
     // Nothing can be read under a file.
     let (checkpoints, aside) = (cluster.dir().join("data/store/checkpoints"), cluster.dir().join("aside"));
     fs::write(&aside, "").unwrap();

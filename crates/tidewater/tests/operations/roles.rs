@@ -397,7 +397,7 @@ async fn a_coordinator_is_not_ready_while_its_store_fails() {
     let (checkpoints, away) = (store.join("checkpoints"), store.join("away"));
     std::fs::rename(&checkpoints, &away).unwrap();
     std::os::unix::fs::symlink(&checkpoints, &checkpoints).unwrap();
-    await_page(&metrics, "/readyz", "its store or its own disk fails");
+    await_page(&metrics, "/readyz", "its store fails");
     std::fs::remove_file(&checkpoints).unwrap();
     std::fs::rename(&away, &checkpoints).unwrap();
     await_page(&metrics, "/readyz", "200 OK");

@@ -42,6 +42,8 @@ async fn a_majority_goes_on_and_the_odd_one_out_is_served_again_once_it_agrees()
     let before = all_in_step(&cluster, &[0; 3]).await;
     set_faulty(&cluster, 2, true);
     let position = call(&client, 2).await;
+    // Each cutoff has a thousand numbers, and the last digit is the replica's.
+    let faulty_superstep = client.status(Wanted::including(position)).await.unwrap().superstep / 1000 * 1000 + 2;
     // It recomputes, is still wrong, and halts.
     eventually("the halt", async || status(&cluster).await.replicas[2].health.state == State::Halted).await;
     await_log(&cluster, "results differ").await;
@@ -55,7 +57,7 @@ async fn a_majority_goes_on_and_the_odd_one_out_is_served_again_once_it_agrees()
 
     // The faulty replica told its client that subscriber 0 had reached 3, which the others cannot put right.
     let subscription = Subscription { program: Some("degree".into()), ..Subscription::at(3) };
-    let mut feed = client.alerts_for::<serde::de::IgnoredAny>(subscription, position * 1000 + 2);
+    let mut feed = client.alerts_for::<serde::de::IgnoredAny>(subscription, faulty_superstep);
     assert!(matches!(feed.next().await.unwrap(), AlertEvent::Progress { .. }));
     let event = feed.next().await.unwrap();
     assert!(matches!(event, AlertEvent::Gap { .. }), "{event:?}");
