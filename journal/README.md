@@ -43,6 +43,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [hubs](hubs.md) | Running tallies for vertices with millions of neighbours |
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
+| [small-store](small-store.md) | How often bases are written, why two checkpoints are enough, and the bounds of the store and the log |
 | [repairs](repairs.md) | Going on without lost workers in the same epoch, and where a whole recovery still wins |
 | [pieces](pieces.md) | A second copy of each partition on other workers, what it costs, and adopting it |
 | [undo](undo.md) | Undo records and their cost, computing adopted vertices, and keeping the graph when programs change |

@@ -30,6 +30,12 @@ This entry is about the coordinator's half of the remedy: who takes a lost rank,
 
 The waits were chosen, and not tuned. They are under the supervisor's and a container's usual times for a restart.
 
+## What it still costs
+
+- Every worker of the replica saves a new base after a repair, since the barriers of a checkpoint are numbered in a row and a repair skips numbers. With a loss every five minutes, that is a base every ten for each of two replicas, where [a calm one](small-store.md) has one every twenty or so.
+- A replica that has been stopped for `trim_after` is given up, and then needs a new epoch though its survivors have kept their graphs.
+- Spares are judged by their checks as of the loss, since nobody is examined while a member is silent.
+
 ## A spare could not join the older epoch
 
 Epochs are numbered over all replicas, and a worker refused every epoch older than the newest that it knew. So once replica 0 had the later epoch, no spare could join replica 1 but by a new one. With two replicas that is every other loss.
@@ -51,6 +57,8 @@ A check under 80 ms passed, and a worker with a quarter of a processor waits 60 
 | For three quarters of | 10 s | 60 s |
 | It leaves | If the others have room | Only if a well worker takes its place |
 | Probation, which doubles up to an hour | 10 s | 10 min |
+
+Processors used to be tried only while supersteps took half a second, which such a worker does not cause. They are now also tried, for five seconds in two minutes, while one worker is waited for during over a fifth of the time, and without a break while that one does badly.
 
 Then 100 real one-core machines showed the opposite fault. An eighth of them lost 15 to 45% of their time to their hosts. Three were left out as slow, which stalled results for 42 s and gained nothing, since every exchange waits for the slowest that is left. So a slow worker now leaves only if both of these hold:
 

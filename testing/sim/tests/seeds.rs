@@ -838,6 +838,7 @@ fn other_programs_cost_no_reload() {
 #[test]
 fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
     passes_on_paged(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
+    passes_on_lanes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
     passes_on_paged(
         Scenario::StormRepairs,
         200,

@@ -149,12 +149,13 @@ impl EpochStatus {
         });
     }
 
-    /// Notes how a superstep has left the graph, and how many vertices this worker owns.
-    pub(crate) fn note_superstep(&self, summary: &Summary, owned_vertices: u64) {
+    /// Notes how a superstep has left the graph, how many vertices this worker owns, and how long it has been waited for.
+    pub(crate) fn note_superstep(&self, summary: &Summary, owned_vertices: u64, late_milliseconds: u64) {
         self.state.with(|state| {
             if state.assignment.is_none() {
                 state.term.is_empty = owned_vertices == 0;
                 state.term.graph_vertices = summary.stamp.vertices;
+                state.term.late_milliseconds = late_milliseconds;
                 state.term.is_memory_full = summary.is_memory_full;
                 state.term.protected_workers = summary.protected_workers;
             }

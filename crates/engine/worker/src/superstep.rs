@@ -232,7 +232,8 @@ impl<'a> Driver<'a> {
         timer.log(&plan, self.peers.rank());
         self.worker.status.note_pace(Pace::end);
         self.worker.status.note_importing(false);
-        self.worker.status.note_superstep(&summary, self.core.counts().owned_slots);
+        let late_milliseconds = self.peers.lateness().own_milliseconds();
+        self.worker.status.note_superstep(&summary, self.core.counts().owned_slots, late_milliseconds);
         Ok(plan.amendment)
     }
 

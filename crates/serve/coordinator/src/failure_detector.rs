@@ -7,7 +7,7 @@ use tidewater_host::Address;
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::Heartbeat;
 
-use crate::limits::failure_detector::{GRACE_TIMEOUTS_MAX, MEMORY, SLOW_PERIOD, SLOW_SUPERSTEP};
+use crate::limits::failure_detector::{GRACE_TIMEOUTS_MAX, MEMORY, SLOW_SUPERSTEP};
 
 /// A displaced run that has been silent for so many failure timeouts is forgotten when its name next changes hands.
 const DISPLACED_TIMEOUTS: u32 = 2;
@@ -20,7 +20,6 @@ pub(crate) struct FailureDetector {
     /// When a worker last turned up that was new, or had been silent.
     last_arrival: Duration,
     last_running: Duration,
-    slow_until: Duration,
     /// How many workers a standby coordinator last said that it hears, and when.
     second_opinion: Option<(usize, Duration)>,
     heard: BTreeMap<String, Heard>,
@@ -63,7 +62,6 @@ impl FailureDetector {
             listening_since: now,
             last_arrival: now,
             last_running: now,
-            slow_until: now,
             second_opinion: None,
             heard: BTreeMap::new(),
         }
@@ -123,12 +121,6 @@ impl FailureDetector {
             .flat_map(move |heard| heard.displaced.values().filter(lives).map(|run| (&heard.heartbeat, &run.address)))
     }
 
-    pub(crate) fn note_pace(&mut self, pace: Duration, now: Duration) {
-        if pace >= SLOW_SUPERSTEP {
-            self.slow_until = now + SLOW_PERIOD;
-        }
-    }
-
     pub(crate) fn note_second_opinion(&mut self, workers_heard: usize, now: Duration) {
         self.second_opinion = Some((workers_heard, now));
     }
@@ -152,11 +144,6 @@ impl FailureDetector {
     /// and the epoch that the first of them ends should not count on the rest.
     pub(crate) fn responsive(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
         self.heard.values().filter(move |heard| self.is_recent(heard, now)).map(|heard| &heard.heartbeat)
-    }
-
-    /// A trial of the processors takes time from supersteps, so it is made only while they are slow anyway.
-    pub(crate) fn are_supersteps_slow(&self, now: Duration) -> bool {
-        now < self.slow_until
     }
 
     /// Every worker that is remembered, however long it has been silent.

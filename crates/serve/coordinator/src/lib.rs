@@ -22,6 +22,7 @@ mod meeting_scheduler;
 mod membership;
 mod outages;
 mod prober;
+mod processor_trials;
 mod provenance;
 mod quarantine;
 mod recall;

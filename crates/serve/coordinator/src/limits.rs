@@ -60,9 +60,8 @@ pub(crate) mod failure_detector {
     pub(crate) const MEMORY: Duration = Duration::from_secs(600);
     /// The longest grace, in failure timeouts.
     pub(crate) const GRACE_TIMEOUTS_MAX: u32 = 3;
-    /// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
+    /// A superstep that takes this long is slow.
     pub(crate) const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
-    pub(crate) const SLOW_PERIOD: Duration = Duration::from_secs(5);
 }
 
 pub(crate) mod garbage_collector {
@@ -152,6 +151,17 @@ pub(crate) mod prober {
     pub(crate) const PATIENCE_FACTOR_MAX: u32 = 8;
     /// The patience is back to its least after this long without one.
     pub(crate) const CALM: Duration = Duration::from_secs(60);
+}
+
+pub(crate) mod processor_trials {
+    use super::Duration;
+
+    /// Trials go on for this long after their cause.
+    pub(crate) const PERIOD: Duration = Duration::from_secs(5);
+    /// A worker is a cause once it has been waited for this much longer than its share of the time.
+    pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(2);
+    /// If its processor turns out to be well, the next look is this much later.
+    pub(crate) const PAUSE: Duration = Duration::from_secs(120);
 }
 
 pub(crate) mod provenance {

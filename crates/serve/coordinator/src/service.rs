@@ -301,8 +301,7 @@ impl CoordinatorState {
             control.until_claimed(newer).await
         };
         let assignment = self.host.runtime.within(self.heartbeat_hold(), newer).await;
-        let is_trial_wanted =
-            *last < self.replicas() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
+        let is_trial_wanted = *last < self.replicas() && self.with_pool(*last, |pool, now| pool.are_trials_wanted(now));
         HeartbeatReply { other_cluster: None, assignment, is_trial_wanted }
     }
 

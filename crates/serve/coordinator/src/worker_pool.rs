@@ -17,6 +17,7 @@ use crate::diagnosis::{Diagnoses, Excuses, Report};
 use crate::failure_detector::{FailureDetector, Verdict};
 pub(crate) use crate::limits::worker_pool::GATHERING;
 use crate::limits::worker_pool::SLOWNESS_BORNE_MAX;
+use crate::processor_trials::ProcessorTrials;
 use crate::quarantine::{Failure, Quarantine};
 use crate::roster::names;
 
@@ -38,12 +39,13 @@ pub(crate) struct WorkerPool {
     detector: FailureDetector,
     diagnoses: Diagnoses,
     quarantine: Quarantine,
+    trials: ProcessorTrials,
 }
 
 impl WorkerPool {
     pub(crate) fn new(replica: usize, failure_timeout: Duration, now: Duration) -> Self {
-        let (diagnoses, quarantine) = Default::default();
-        Self { replica, detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine }
+        let (diagnoses, quarantine, trials) = Default::default();
+        Self { replica, detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine, trials }
     }
 
     pub(crate) fn replica(&self) -> usize {
@@ -65,9 +67,14 @@ impl WorkerPool {
 
     pub(crate) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         if heartbeat.replica == self.replica {
-            self.detector.note_pace(heartbeat.pace, now);
+            self.trials.hear(&heartbeat, now);
         }
         self.detector.hear(heartbeat, now);
+    }
+
+    /// Whether the replica's workers should try their processors.
+    pub(crate) fn are_trials_wanted(&self, now: Duration) -> bool {
+        self.trials.are_wanted(now)
     }
 
     /// Notes how many workers a standby coordinator hears.
@@ -78,6 +85,7 @@ impl WorkerPool {
     /// Must be called often: see [`FailureDetector::note_running`].
     pub(crate) fn note_running(&mut self, now: Duration) {
         self.detector.note_running(now);
+        self.trials.forget_all_but(|name| self.detector.latest(name).is_some());
     }
 
     /// Compares the checks of the members, and of every idle worker, with the members'. They count as having held for

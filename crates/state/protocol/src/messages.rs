@@ -140,6 +140,8 @@ pub struct TermReport {
     /// Whether its core takes stand-ins in a repair, and repairs one of several replicas. It stays set after the worker
     /// has given up only if that has kept its graph, and is waiting for a repair.
     pub can_refill: bool,
+    /// How long the others have waited for it at exchanges, in this epoch.
+    pub late_milliseconds: u64,
 }
 
 impl Heartbeat {

@@ -180,6 +180,23 @@ fn a_worker_that_is_only_somewhat_slow_stays_for_a_minute_and_until_another_can_
     }
 }
 
+/// Supersteps are quick, so only its lateness can have its processor tried.
+#[test]
+fn a_worker_that_all_wait_for_is_replaced_if_its_processor_is_why_and_is_otherwise_tried_seldom() {
+    for (late_ms, wait_ms, changes, trial_seconds) in [(100, 60, 0, 0..1), (400, 60, 1, 60..90), (400, 1, 0, 15..30)] {
+        let (mut scene, mut seen, mut trials) = (Scene::running(3, "abcS"), 0, 0);
+        for _ in 0..600 {
+            let (is_tried, is_at_work) = (scene.pool.are_trials_wanted(scene.now), seen == 0);
+            let worker = scene.worker('c');
+            worker.term.late_milliseconds += if is_at_work { late_ms } else { 0 };
+            worker.checks.processor = if is_tried { Some(Duration::from_millis(wait_ms)) } else { QUICK };
+            trials += u32::from(is_tried);
+            seen += scene.run("abcS", 1).len();
+        }
+        assert!(seen == changes && trial_seconds.contains(&trials), "{late_ms}, {wait_ms}: {seen} after {trials}");
+    }
+}
+
 #[test]
 fn the_slowest_of_many_workers_that_lose_time_to_their_hosts_stays_unless_it_is_far_slower() {
     let mut scene = Scene::running(8, "abcdefgh");
