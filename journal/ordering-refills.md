@@ -30,6 +30,21 @@ This entry is about the coordinator's half of the remedy: who takes a lost rank,
 
 The waits were chosen, and not tuned. They are under the supervisor's and a container's usual times for a restart.
 
+## A tenth of the drill
+
+The rules above failed on real machines, with 40M subscribers and two replicas of four workers. All their waits were seconds, and everything that they chose instead took minutes.
+
+| Seen | Now |
+|---|---|
+| The only spare was in a third zone, and was never used | The replica's own zones first, then those that no other replica uses, and for a refill any |
+| A worker was back after 30 s. Two seconds after its loss, an epoch of the other three had begun, which took 345 s. A frozen one woke after 20 s, during a sharing that had not ended after 163 | While another replica serves, sharing or a smaller epoch waits as long as it would take: 30 µs for each vertex of a share, from that epoch. A whole epoch waits a quarter of that, and a replica with no cover a tenth |
+| Peers stop for a frozen worker after about 12 s, and it would have been replaced on waking | A repair that vacates nothing lets all go on |
+| A zone was cut off for 25 s. The spare alone claimed its replica, and kept it when the others came back | Under half of the workers never start a large graph beside a replica that serves, and otherwise wait half of their time. A recovery makes way for twice as many workers if they would finish a minute sooner |
+| As the partition healed, a coordinator that had been cut off itself heard two of three workers, and repaired the third away | Once half have come back from a silence, the rest get up to 30 s |
+| The base after the import was saved at 15 to 30 MB/s a worker, and nothing could be refilled for 105 s | An urgent base has eight parts on their way at once |
+
+These were checked in scenes on a made-up clock, and not yet at that size.
+
 ## What it still costs
 
 - Every worker of the replica saves a new base after a repair, since the barriers of a checkpoint are numbered in a row and a repair skips numbers. With a loss every five minutes, that is a base every ten for each of two replicas, where [a calm one](small-store.md) has one every twenty or so.

@@ -130,7 +130,9 @@ impl<'a> Driver<'a> {
             let news = worker.status.next_repair().map(ControlFlow::Continue);
             match race(news, driver.run_terms(repair).map(ControlFlow::Break)).await {
                 ControlFlow::Continue(next) => repair = Some(next),
-                ControlFlow::Break(Err(error @ EpochError::Silent(_))) if driver.can_be_refilled() => {
+                ControlFlow::Break(Err(error @ (EpochError::Silent(_) | EpochError::CutOff)))
+                    if driver.can_be_refilled() =>
+                {
                     repair = Some(driver.await_repair(&error).await);
                 }
                 ControlFlow::Break(outcome) => return outcome,

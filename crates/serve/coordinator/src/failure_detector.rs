@@ -33,6 +33,8 @@ struct Heard {
     verdict: Option<Verdict>,
     /// When this run was first heard.
     since: Duration,
+    /// When it was last heard again after a silence.
+    returned_at: Option<Duration>,
     /// The runs that had this name before it, by incarnation. They are not listened to while it is heard. One that has
     /// ended may have last heartbeats on their way, and one that has not is another worker with the same name.
     displaced: BTreeMap<u64, Displaced>,
@@ -109,7 +111,9 @@ impl FailureDetector {
         }
         let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
         let since = same_run.map_or(now, |known| known.since);
-        self.heard.insert(name, Heard { heartbeat, at: now, verdict: None, since, displaced });
+        let returned_at = same_run
+            .and_then(|known| if now - known.at >= self.failure_timeout { Some(now) } else { known.returned_at });
+        self.heard.insert(name, Heard { heartbeat, at: now, verdict: None, since, returned_at, displaced });
     }
 
     /// The heartbeat of each worker whose name a living one has too, with the address of that one.
@@ -192,6 +196,11 @@ impl FailureDetector {
     /// How long ago the present run of a worker was first heard.
     pub(crate) fn known_for(&self, name: &str, now: Duration) -> Option<Duration> {
         self.heard.get(name).map(|heard| now - heard.since)
+    }
+
+    /// Whether the present run of a worker has come back from a silence within this time.
+    pub(crate) fn has_returned_within(&self, name: &str, time: Duration, now: Duration) -> bool {
+        self.heard.get(name).and_then(|heard| heard.returned_at).is_some_and(|at| now - at < time)
     }
 
     pub(crate) fn has_restarted(&self, member: &Member) -> bool {

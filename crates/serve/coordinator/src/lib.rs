@@ -21,6 +21,7 @@ mod losses;
 mod meeting_scheduler;
 mod membership;
 mod outages;
+mod patience;
 mod prober;
 mod processor_trials;
 mod provenance;

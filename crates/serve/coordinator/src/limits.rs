@@ -141,6 +141,17 @@ pub(crate) mod membership {
     pub(crate) const CATCHING_UP: Duration = Duration::from_secs(2);
 }
 
+pub(crate) mod patience {
+    use super::Duration;
+
+    /// The longest wait for silent workers, however large the graph.
+    pub(crate) const WAIT_MAX: Duration = Duration::from_secs(600);
+    /// Workers that were cut off together are all heard again within this time of each other.
+    pub(crate) const RETURN_SPREAD: Duration = Duration::from_secs(30);
+    /// A graph that takes this long to reload is not entrusted to a few workers while another replica serves.
+    pub(crate) const LONG_RELOAD: Duration = Duration::from_secs(60);
+}
+
 pub(crate) mod prober {
     use super::Duration;
 
@@ -227,6 +238,8 @@ pub(crate) mod worker_pool {
 
     /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
     pub(crate) const GATHERING: Duration = Duration::from_secs(1);
+    /// For each vertex of a large share, from a recovery of 40M subscribers on three machines.
+    pub(crate) const RELOAD_PER_VERTEX: Duration = Duration::from_micros(30);
     /// However long it would take to be rid of a slow worker, that is put off for no longer than this.
     pub(crate) const SLOWNESS_BORNE_MAX: Duration = Duration::from_secs(300);
 }

@@ -26,6 +26,7 @@ use tidewater_protocol::term::Amendment;
 use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
 use crate::losses::{self, SILENT_EARLIER};
 use crate::outages::{can_repeat_recovery, with_leader_first};
+use crate::patience;
 use crate::quarantine::Failure;
 use crate::repairing::{Plan, Repair, Repairer};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
@@ -183,6 +184,11 @@ impl Membership {
             };
         }
 
+        if patience::are_coming_back(pool, replica.members(), now) {
+            self.waiting_since = now;
+            return Decision::Wait;
+        }
+
         let is_halted = state.halt_of(self.replica).is_some();
         let since = self.repair_waits_since.take().unwrap_or(now);
         let plan = self.repairer(pool, state, now).map_or(Plan::Nothing, |repairer| repairer.of_losses(now - since));
@@ -193,7 +199,7 @@ impl Membership {
                     amendment.resizing = amendment.resizing.map(|reason| format!("{reason}, after {earlier}"));
                 }
                 lost.iter().for_each(|member| pool.note_lost(member));
-                pool.blame(replica, &lost[0].name, failure, now);
+                lost.first().into_iter().for_each(|first| pool.blame(replica, &first.name, failure, now));
                 return self.repair(amendment, now);
             }
             Plan::Wait => {
@@ -357,6 +363,9 @@ impl Membership {
         if let Some(member) = retired.find(|member| !chosen.contains(member) && !is_leaving(replica, member)) {
             return (can_change && !is_recovering).then(|| format!("{} is retired", member.name));
         }
+        let taken = now - self.progress.claimed_at;
+        let is_overtaken = patience::is_overtaken(pool, roster.members().len(), chosen.len(), taken);
+        let is_recovering = is_recovering && (replica.is_repairing() || !is_overtaken);
         let is_due = self.have_gathered(pool, roster, chosen, is_recovering, now);
         let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
         (is_due && can_change && roster.has_room(chosen.len())).then(|| format!("{} workers {what}", chosen.len()))
@@ -492,7 +501,9 @@ impl Membership {
 
     fn should_wait(&self, pool: &WorkerPool, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
         let (detector, current) = (pool.detector(), roster.members());
-        if chosen.is_empty() {
+        let is_any_silent = current.iter().any(|member| detector.is_silent(&member.name, now));
+        let patience = if is_any_silent { patience::with_silent(pool, roster, chosen.len()) } else { Duration::ZERO };
+        if chosen.is_empty() || now - self.waiting_since < patience {
             return true;
         }
         if now - self.waiting_since >= detector.failure_timeout() * PATIENCE {

@@ -15,8 +15,10 @@ use tidewater_protocol::term::Amendment;
 
 use crate::failure_detector::Verdict;
 use crate::limits::membership::STRAGGLERS_WAIT;
+use crate::limits::patience::RETURN_SPREAD;
 use crate::limits::repairing::{COVERED_RETURN_WAIT, RETURN_WAIT};
 use crate::losses::describe_absent;
+use crate::patience;
 use crate::quarantine::Failure;
 use crate::roster::Roster;
 use crate::worker_pool::{GATHERING, WorkerPool};
@@ -37,7 +39,7 @@ pub(crate) enum Plan {
 
 pub(crate) struct Repair {
     pub amendment: Amendment,
-    /// Not empty.
+    /// Empty if the workers are only to go on.
     pub lost: Vec<Member>,
     /// How the first of them failed.
     pub failure: Failure,
@@ -118,6 +120,16 @@ impl<'a> Repairer<'a> {
         match accusation {
             None => Plan::Nothing,
             Some(_) if !epoch.members.iter().all(|it| pool.detector().is_responsive(&it.name, now)) => Plan::Wait,
+            Some((_, reason)) if self.is_silence_over() => {
+                let (vacated, stand_ins) = self.assign(&[]);
+                let have_all_graphs = pool.troubles(self.replica).all(|(member, _)| self.is_holding_on(member));
+                match Amendment::repair(epoch, vacated, stand_ins, &format!("{reason}, but all are back")) {
+                    Some(amendment) if have_all_graphs => {
+                        Plan::Repair(Repair { amendment, lost: Vec::new(), failure: Failure::Absence })
+                    }
+                    _ => Plan::Nothing,
+                }
+            }
             Some((suspect, reason)) => self.plan(vec![suspect.clone()], Failure::Unreachable, &reason),
         }
     }
@@ -202,7 +214,10 @@ impl<'a> Repairer<'a> {
         };
         let awaits_stragglers = is_short && self.roster.is_covered() && back.iter().any(has_just_come);
         let is_partial = is_short || (1..lost.len()).contains(&back.len());
-        self.refills && (awaits_stragglers || (is_partial && waited < self.return_wait()))
+        let workers = self.epoch.members.len() - amendment.vacated.len() + amendment.joining.len();
+        let is_sharing_early =
+            is_short && back.len() < lost.len() && waited < patience::with_silent(self.pool, &self.roster, workers);
+        self.refills && (awaits_stragglers || is_sharing_early || (is_partial && waited < self.return_wait()))
     }
 
     fn return_wait(&self) -> Duration {
@@ -220,6 +235,17 @@ impl<'a> Repairer<'a> {
     fn with_missing(&self, members: &[&Member]) -> Vec<Member> {
         let is_missing = |it: &Member| self.is_absent(it) || !self.pool.detector().is_responsive(&it.name, self.now);
         self.epoch.members.iter().filter(|member| members.contains(member) || is_missing(member)).cloned().collect()
+    }
+
+    /// Whether a member that the others have stopped for was only frozen or cut off, and they have yet to try again.
+    fn is_silence_over(&self) -> bool {
+        let is_back = |it: &Member| self.pool.detector().has_returned_within(&it.name, RETURN_SPREAD, self.now);
+        let has_tried = self
+            .replica
+            .transition
+            .as_ref()
+            .is_some_and(|it| it.amendment.is_repair && it.amendment.vacated.is_empty());
+        !has_tried && self.epoch.members.iter().any(is_back)
     }
 
     /// A rank that was joining in a resize has none yet.

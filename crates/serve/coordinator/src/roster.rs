@@ -114,23 +114,34 @@ impl<'a> Roster<'a> {
         (are_no_worse && members.iter().all(is_well)).then(|| side_by_side(members))
     }
 
-    /// The idle workers that could take the places of `lost` members, beside the survivors: well ones of their build, and
-    /// from their zones if another replica has to outlast those. Slow ones follow, if the
-    /// graph would not fit without them. There may be more than are needed.
+    /// The idle workers that could take the places of `lost` members beside the survivors, best first. They are well, and
+    /// of the survivors' build. Slow ones follow, if the graph would not fit without them. There may be more than are needed.
+    ///
+    /// The loss of a zone should harm one replica. So those of the replica's own zones come first, and those of another
+    /// replica's last.
     pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
-        let well = self.stand_ins_at_least(Fitness::Lagging, lost);
-        if self.has_room(self.members().len() - lost.len() + well.len()) {
-            return well;
+        let (own, occupied) = (zones(self.members()), zones(self.members_of_others()));
+        let is_own = |zone: &str| own.contains(zone);
+        let is_free = |zone: &str| is_own(zone) || !occupied.contains(zone);
+        let at_least = |fitness| {
+            let allowed: [&dyn Fn(&str) -> bool; 3] = [&is_own, &is_free, &|_| true];
+            allowed.map(|is_allowed| self.stand_ins_from(is_allowed, fitness, lost)).concat()
+        };
+        let once = |members: Vec<Member>| {
+            let mut seen = BTreeSet::new();
+            Vec::from_iter(members.into_iter().filter(|member| seen.insert(member.name.clone())))
+        };
+        let well = once(at_least(Fitness::Lagging));
+        match self.has_room(self.members().len() - lost.len() + well.len()) {
+            true => well,
+            false => once([well, at_least(Fitness::Slow)].concat()),
         }
-        let slow = self.stand_ins_at_least(Fitness::Slow, lost).into_iter().filter(|it| !well.contains(it));
-        well.iter().cloned().chain(slow).collect()
     }
 
-    fn stand_ins_at_least(&self, fitness: Fitness, lost: &[Member]) -> Vec<Member> {
+    fn stand_ins_from(&self, is_zone_allowed: &dyn Fn(&str) -> bool, fitness: Fitness, lost: &[Member]) -> Vec<Member> {
         let (detector, replica) = (self.pool.detector(), self.state.replica(self.pool.replica()));
         let is_survivor = |it: &&Heartbeat| self.members().contains(&it.member) && !lost.contains(&it.member);
         let survivors = Vec::from_iter(detector.known().filter(is_survivor));
-        let own_zones = zones(self.members());
         // One that was left out while it was frozen takes any repair for one that it has survived, until it has been told.
         let knows_that_it_is_idle = |worker: &Heartbeat| {
             replica
@@ -144,7 +155,7 @@ impl<'a> Roster<'a> {
                 && detector.verdict(&member.name).is_none()
                 && self.pool.fitness(member, self.now) >= fitness
                 && survivors.first().is_some_and(|survivor| survivor.build == worker.build)
-                && (self.target.replicas == 1 || member.zone.as_deref().is_none_or(|zone| own_zones.contains(zone)))
+                && member.zone.as_deref().is_none_or(is_zone_allowed)
                 && knows_that_it_is_idle(worker)
         };
         let idle = detector.responsive(self.now).filter(is_eligible);
@@ -228,8 +239,8 @@ impl<'a> Roster<'a> {
         heard.any(|member| !self.is_stand_in(member) && !self.pool.is_examined(member))
     }
 
-    /// The loss of a zone should harm one replica. So a replica keeps to the zones of its own workers, or moves whole to
-    /// one that has more to offer. Only a lone replica, or the last that could serve, takes workers from anywhere.
+    /// The loss of a zone should harm one replica. So a replica keeps to the zones of its own workers and those that no
+    /// other uses, or moves whole to one that has more to offer. Only a lone replica, or the last that could serve, takes workers from anywhere.
     fn fill_from_one_zone(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
         let members = || eligible.iter().map(|heartbeat| &heartbeat.member);
         let all = zones(members());
@@ -248,7 +259,10 @@ impl<'a> Roster<'a> {
             (chosen.len(), own, Reverse(zones(chosen).len()), zones(chosen).is_disjoint(&occupied), staying)
         };
         let own = zones(members().filter(|member| !self.is_stand_in(member)));
-        let confined = all.iter().map(|&zone| within(&BTreeSet::from([zone]))).chain([within(&own)]);
+        let confined = all
+            .iter()
+            .map(|&zone| within(&BTreeSet::from([zone])))
+            .chain([within(&own), within(&(&own | &(&all - &occupied)))]);
         let best = confined.max_by_key(rank).unwrap_or_default();
         let may_spread = self.target.replicas == 1 || (!self.is_covered() && !self.has_room(best.len()));
         if may_spread { std::cmp::max_by_key(within(&all), best, rank) } else { best }

@@ -16,7 +16,7 @@ use tidewater_protocol::sickness::{FAILED, Sickness, THROUGH_PEER};
 use crate::diagnosis::{Diagnoses, Excuses, Report};
 use crate::failure_detector::{FailureDetector, Verdict};
 pub(crate) use crate::limits::worker_pool::GATHERING;
-use crate::limits::worker_pool::SLOWNESS_BORNE_MAX;
+use crate::limits::worker_pool::{RELOAD_PER_VERTEX, SLOWNESS_BORNE_MAX};
 use crate::processor_trials::ProcessorTrials;
 use crate::quarantine::{Failure, Quarantine};
 use crate::roster::names;
@@ -40,12 +40,21 @@ pub(crate) struct WorkerPool {
     diagnoses: Diagnoses,
     quarantine: Quarantine,
     trials: ProcessorTrials,
+    /// As any replica's worker last said. Those of an epoch that is recovering do not know.
+    graph_vertices: u64,
 }
 
 impl WorkerPool {
     pub(crate) fn new(replica: usize, failure_timeout: Duration, now: Duration) -> Self {
         let (diagnoses, quarantine, trials) = Default::default();
-        Self { replica, detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine, trials }
+        Self {
+            replica,
+            detector: FailureDetector::new(failure_timeout, now),
+            diagnoses,
+            quarantine,
+            trials,
+            graph_vertices: 0,
+        }
     }
 
     pub(crate) fn replica(&self) -> usize {
@@ -69,7 +78,15 @@ impl WorkerPool {
         if heartbeat.replica == self.replica {
             self.trials.hear(&heartbeat, now);
         }
+        if heartbeat.term.graph_vertices > 0 {
+            self.graph_vertices = heartbeat.term.graph_vertices;
+        }
         self.detector.hear(heartbeat, now);
+    }
+
+    /// About how long so many workers would take to load the graph and compute it, or to share a part of it out.
+    pub(crate) fn reload_time(&self, workers: usize) -> Duration {
+        RELOAD_PER_VERTEX.mul_f64(self.graph_vertices as f64 / workers.max(1) as f64)
     }
 
     /// Whether the replica's workers should try their processors.

@@ -26,6 +26,9 @@ const TIME_PER_STORING: u32 = 4;
 /// at each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
 const TIME_PER_ENCODING: u32 = 6;
 
+/// A part is compressed, cached, stored and read back in turn, so one at a time leaves most of a link idle.
+const URGENT_PARTS_AT_ONCE: usize = 8;
+
 /// A delta or a base on its way. Dropping it stops the work.
 pub(super) struct Upload {
     barrier: u64,
@@ -153,21 +156,21 @@ impl Writer {
             members.iter().filter(|member| member.machine == self.epoch.member(rank).machine).count() as u32;
         let (sender, mut parts) = mpsc::unbounded();
         let storing = async {
-            let mut rest = Duration::ZERO;
-            let mut save = async |number: usize, count: usize, part: Vec<u8>| {
-                self.rest(rest).await;
+            let save = |number: usize, count: usize, part: Vec<u8>| {
                 let mut heading = Vec::new();
                 append(&mut heading, &(count, part.len()));
-                let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
-                rest = took * (TIME_PER_STORING * on_this_machine - 1);
+                self.save(Kind::Base(rank, number), vec![heading, part])
             };
             let (first, _) = parts.next().await.expect("even an empty graph has a part");
             let mut count = 1;
-            while let Some((part, receipt)) = parts.next().await {
-                drop(receipt);
-                save(count, count + 1, part).await;
-                count += 1;
-            }
+            let storing =
+                parts.for_each_concurrent(if self.is_urgent { URGENT_PARTS_AT_ONCE } else { 1 }, |(part, receipt)| {
+                    drop(receipt);
+                    count += 1;
+                    let saving = save(count - 1, count, part);
+                    async move { self.rest(saving.await * (TIME_PER_STORING * on_this_machine - 1)).await }
+                });
+            storing.await;
             // The first part goes last, so that no base looks whole before it is.
             save(0, count, first).await;
             self.progress.parts.store(count, Ordering::Relaxed);

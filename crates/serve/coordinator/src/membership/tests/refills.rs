@@ -170,6 +170,54 @@ fn survivors_that_lack_the_memory_for_a_share_keep_their_graphs_until_a_stand_in
     assert_eq!(refilling.run(1.0), ["abcdef"]);
 }
 
+/// Four machines with 10M subscribers each, which take five minutes to reload.
+fn large(replicas: usize, spares: &str) -> Refilling {
+    let mut refilling = Refilling::new(replicas, "a b c d", spares);
+    refilling.scene.worker('a').term.graph_vertices = 40_000_000;
+    assert!(refilling.run(1.0).is_empty());
+    refilling
+}
+
+#[test]
+fn a_large_replica_waits_for_a_lost_worker_as_long_as_it_would_take_to_do_without_it() {
+    for can_repair in [true, false] {
+        let mut refilling = large(2, "");
+        refilling.scene.membership.repairs = can_repair;
+        refilling.silence("b");
+        assert!(refilling.run(390.0).is_empty());
+        assert_eq!(refilling.run(20.0), [if can_repair { "a.cd" } else { "b is silent" }]);
+    }
+    let mut refilling = large(2, "S");
+    refilling.silence("b");
+    assert_eq!(refilling.run(3.0), ["aScd"]);
+}
+
+#[test]
+fn peers_that_have_stopped_for_a_frozen_worker_go_on_with_it_when_it_wakes() {
+    let mut refilling = large(2, "");
+    refilling.silence("b");
+    assert!(refilling.run(12.0).is_empty());
+    refilling.scene.worker('a').trouble =
+        Some(Trouble { reason: "no".into(), suspect: Some("b".into()), ending: None });
+    assert!(refilling.run(8.0).is_empty());
+    refilling.heard.push('b');
+    assert_eq!(refilling.run(60.0), ["abcd"]);
+}
+
+#[test]
+fn a_large_replica_that_was_cut_off_goes_on_though_its_workers_are_heard_again_one_by_one() {
+    for replicas in [1, 2] {
+        let mut refilling = large(replicas, "S");
+        refilling.silence("abcd");
+        assert!(refilling.run(if replicas == 1 { 300.0 } else { 3000.0 }).is_empty(), "the spare cannot hold it");
+        for name in "abcd".chars() {
+            refilling.heard.push(name);
+            assert!(refilling.run(4.0).is_empty(), "after {name}");
+        }
+        assert!(refilling.run(60.0).is_empty());
+    }
+}
+
 #[test]
 fn a_loss_during_a_refill_leaves_its_stand_in_at_its_rank_and_a_return_does_not_disturb_it() {
     let mut refilling = Refilling::new(2, "a b c d e f", "ST");
@@ -192,8 +240,8 @@ fn a_worker_that_is_lost_with_the_holder_of_its_tail_takes_a_new_epoch() {
 }
 
 #[test]
-fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_no_stand_in_from_another() {
-    for (replicas, zones, ranks) in [(1, "11223333", "abSTef"), (2, "11111112", "abS.ef")] {
+fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_stand_ins_from_its_own_first() {
+    for (replicas, zones, ranks) in [(1, "11223333", "abSTef"), (2, "11111131", "abTSef")] {
         let mut refilling = Refilling::new(replicas, "a b c d e f", "ST");
         let mut states = refilling.scene.state.replicas().to_vec();
         for (place, (name, zone)) in "abcdefST".chars().zip(zones.chars()).enumerate() {

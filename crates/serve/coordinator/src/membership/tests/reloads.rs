@@ -46,6 +46,17 @@ fn a_long_recovery_is_begun_again_for_a_returning_worker_only_if_something_holds
 }
 
 #[test]
+fn a_recovery_on_far_too_few_workers_makes_way_for_one_that_would_end_sooner() {
+    for (vertices, epochs) in [(40_000_000, 1), (40_000, 0)] {
+        let mut scene = Scene::running(4, "abcd");
+        scene.worker('a').term.graph_vertices = vertices;
+        scene.is_serving = false;
+        assert_eq!((0..700).find_map(|_| scene.run("a", 1).pop()).unwrap(), "a");
+        assert_eq!(scene.run("abcd", 60).len(), epochs);
+    }
+}
+
+#[test]
 fn a_coordinator_that_takes_over_does_not_begin_a_recovery_again() {
     let mut first = Scene::running(3, "abc");
     first.is_serving = false;

@@ -21,9 +21,10 @@ fn chosen(replicas: usize, workers: &str) -> String {
 }
 
 #[test]
-fn one_of_several_replicas_takes_stand_ins_only_from_its_own_zone() {
+fn one_of_several_replicas_takes_stand_ins_from_its_own_zone_or_else_from_one_that_no_other_uses() {
     assert_eq!(chosen(2, "a1 b1 R2 S3 T1"), "Tab");
-    assert_eq!(chosen(2, "a1 b1 R2 S3"), "ab");
+    assert_eq!(chosen(2, "a1 b1 R2 S3"), "abS");
+    assert_eq!(chosen(2, "a1 b1 R2"), "ab");
     assert_eq!(chosen(2, "a1 b3 R2 S3"), "aSb", "the operator has spread it over two");
 }
 
