@@ -83,6 +83,9 @@ struct Progress {
     most_members: usize,
     /// The members that have been silent since the epoch last had them all.
     missed: BTreeSet<String>,
+    /// Those of them that have been heard again, and when the last was. Each counts once, however often it comes and goes.
+    back: BTreeSet<String>,
+    last_back_at: Duration,
 }
 
 impl Progress {
@@ -92,6 +95,14 @@ impl Progress {
             self.epoch = replica.epoch_number();
             (self.claimed_at, self.unhindered_at) = (now, now);
             self.missed.clear();
+        }
+        if self.missed.is_empty() {
+            self.back.clear();
+        }
+        for name in self.missed.iter().filter(|name| pool.detector().is_responsive(name, now)) {
+            if self.back.insert(name.clone()) {
+                self.last_back_at = now;
+            }
         }
         if !replica.has_recovered() {
             self.recovery_time = now - self.claimed_at;
@@ -109,6 +120,14 @@ impl Progress {
             silent if silent.is_empty() => self.missed.clear(),
             silent => self.missed.extend(silent),
         }
+    }
+
+    /// Whether most members were silent, and they are being heard again one after another.
+    fn are_more_due(&self, pool: &WorkerPool, replica: &ReplicaState, now: Duration) -> bool {
+        let members = replica.members().len();
+        self.missed.len() * 2 > members
+            && (1..self.missed.len()).contains(&self.back.len())
+            && now - self.last_back_at < patience::between_returns(pool, members)
     }
 
     /// Says who all were silent, if some of them are back. Workers that fell silent together come back one by one, and
@@ -184,7 +203,7 @@ impl Membership {
             };
         }
 
-        if patience::are_coming_back(pool, replica.members(), now) {
+        if patience::are_coming_back(pool, replica.members(), now) || self.progress.are_more_due(pool, replica, now) {
             self.waiting_since = now;
             return Decision::Wait;
         }

@@ -25,10 +25,15 @@ pub(crate) fn with_silent(pool: &WorkerPool, roster: &Roster, workers: usize) ->
     wait.min(WAIT_MAX)
 }
 
+/// How long after one of so many members has come back from a silence the next may still be expected.
+pub(crate) fn between_returns(pool: &WorkerPool, members: usize) -> Duration {
+    RETURN_SPREAD.min(pool.reload_time(members) / 10)
+}
+
 /// Whether most `members` have just come back from a silence, and the rest are likely to follow. That silence may well
 /// have been this coordinator's own.
 pub(crate) fn are_coming_back(pool: &WorkerPool, members: &[Member], now: Duration) -> bool {
-    let (detector, spread) = (pool.detector(), RETURN_SPREAD.min(pool.reload_time(members.len()) / 10));
+    let (detector, spread) = (pool.detector(), between_returns(pool, members.len()));
     let back = members.iter().filter(|member| detector.has_returned_within(&member.name, spread, now)).count();
     back * 2 >= members.len() && members.iter().any(|member| !detector.is_responsive(&member.name, now))
 }

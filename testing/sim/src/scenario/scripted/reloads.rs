@@ -93,9 +93,12 @@ pub(crate) async fn waiting_retirement(load: &Load) -> Verdict {
         super::undisturbed(load, epoch).await?;
         let one = vec![any(&cluster.workers_of(0), &mut rng)];
         let restarted = if rng.u8(..3) == 0 { cluster.nodes_where(|_| true) } else { one };
+        let repairs = cluster.control().repairs().completed;
         Fault::Crash(restarted, Disk::Intact).during(cluster, async {}).await;
         fill();
-        let has_recovered = |it: &ControlState| it.replica(0).epoch_number() > epoch && are_all_in_step(it);
+        let has_recovered = |it: &ControlState| {
+            (it.replica(0).epoch_number() > epoch || it.repairs().completed > repairs) && are_all_in_step(it)
+        };
         load.during(until(cluster, "progress", "the replica recovered", has_recovered)).await?;
         let members = cluster.control().replica(0).members().len();
         require!("room", members == cluster.workers_of(0).len(), "{members} workers were given the graph");

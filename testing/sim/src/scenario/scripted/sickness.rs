@@ -246,7 +246,12 @@ pub(crate) async fn read_only_store(load: &Load) -> Verdict {
     require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
     let status = control.worker_statuses().get(&name(worker)).copied();
     require!("status", status == Some(WorkerStatus::Sick(Sickness::NoStore)), "it says {status:?}");
-    undisturbed(load, epoch + 1).await?;
+    require!("left out", control.members().all(|member| member.name != name(worker)), "it still takes part");
+    // One change of workers leaves it out: a repair, or else a new epoch.
+    match control.repairs().completed {
+        0 => undisturbed(load, epoch + 1).await?,
+        _ => super::keeps_workers_since(load, epoch, 1).await?,
+    }
     *world.read_only.lock() = None;
     recovery(load).await
 }
