@@ -26,3 +26,6 @@ and `without_the_store_the_leader_of_the_newest_checkpoint_leads_again` cover th
 
 Results pause a second time, for about as long as the recovery that lost the worker. Heartbeats have one more field, and requests a new version.
 A worker still waits for the store if the epoch that left it out had read from it, or if that epoch's recovery was over before the present coordinator took over.
+
+On `lanes` the rule was at first too wide. A survivor holds a copy of a lost worker's share, so it recovers without the store where a wiped newcomer cannot. `dead-store` showed such a second
+recovery waiting for the store. There, only processes that were members of the epoch before are let back in.

@@ -126,6 +126,8 @@ pub(crate) mod membership {
 
     /// Before the first epoch nobody is being served, and a busy machine can take seconds to start a worker.
     pub(crate) const FIRST_GATHERING: Duration = Duration::from_secs(10);
+    /// A coordinator that was frozen needs this long to learn whether another has taken over, and has ordered a repair.
+    pub(crate) const WAKING: Duration = Duration::from_millis(250);
     /// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
     pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
     /// A recovery that has been held up for this long may need the workers that are being left out.

@@ -8,7 +8,7 @@
 
 use crate::limits::membership::{
     CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, RECOVERY_PER_VERTEX, REPAIR_PER_VERTEX,
-    REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
+    REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT, WAKING,
 };
 #[cfg(test)]
 mod tests;
@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     resize_from: Duration,
     /// Since when a repair has been put off for workers that may come back.
     repair_waits_since: Option<Duration>,
+    /// No epoch that could be repaired is ended before this time.
+    awake_from: Duration,
 }
 
 /// When this coordinator saw the replica's steps in the control log, which has no clock.
@@ -86,6 +88,9 @@ struct Progress {
     /// Those of them that have been heard again, and when the last was. Each counts once, however often it comes and goes.
     back: BTreeSet<String>,
     last_back_at: Duration,
+    /// The members as last seen, and those of the epoch before.
+    members: Vec<Member>,
+    former_members: Vec<Member>,
 }
 
 impl Progress {
@@ -95,6 +100,10 @@ impl Progress {
             self.epoch = replica.epoch_number();
             (self.claimed_at, self.unhindered_at) = (now, now);
             self.missed.clear();
+            self.former_members = std::mem::take(&mut self.members);
+        }
+        if self.members != replica.members() {
+            self.members = replica.members().to_vec();
         }
         if self.missed.is_empty() {
             self.back.clear();
@@ -159,6 +168,7 @@ impl Membership {
             repairs: false,
             resize_from: now,
             repair_waits_since: None,
+            awake_from: now,
         }
     }
 
@@ -184,6 +194,9 @@ impl Membership {
         let replica = state.replica(self.replica);
         let elapsed = now - std::mem::replace(&mut self.last_decision, now);
         let was_paused = elapsed > pool.detector().failure_timeout() / 4;
+        if was_paused {
+            self.awake_from = now + WAKING;
+        }
         if was_paused && !self.has_wait_gone_on(pool, state, elapsed, now) {
             self.waiting_since = now;
         }
@@ -288,6 +301,9 @@ impl Membership {
         }
         if !is_needed && let Plan::Repair(repair) = self.repair_of_sickness(pool, state, &members, now) {
             return self.repair(repair.amendment, now);
+        }
+        if now < self.awake_from && self.repairer(pool, state, now).is_some() {
+            return Decision::Wait;
         }
         self.best_offer = None;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
@@ -396,7 +412,8 @@ impl Membership {
         replica.checkpoints.is_empty()
             || !chosen.iter().any(|member| pool.lacks_store(member))
             || regains_caches(replica, chosen, Member::eq)
-            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX && can_repeat_recovery(pool, replica, chosen))
+            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX
+                && can_repeat_recovery(pool, replica, chosen, &self.progress.former_members))
     }
 
     /// Whether the workers can become `chosen` just now. Terms load nothing, so they need no store.

@@ -39,17 +39,7 @@ pub(crate) async fn dead_store(load: &Load) -> Verdict {
     let returning = async {
         cluster.node(worker).disk.objects.lock().clear();
         cluster.boot(worker);
-        let control = cluster.control();
-        let has_saved = control.replica(0).checkpoints.iter().any(|kept| kept.epoch.number == epoch);
-        if has_saved || control.replica(0).members().len() > 1 {
-            return super::stays_in_epoch(load, epoch).await;
-        }
-        // A lone survivor that recovered without reading the store does so once more, for the sake of second copies.
-        // That recovery lacks nothing, so it must bring fresh results while the store is dead, and be the only one.
-        load.during(cluster.world.sleep(A_WHILE)).await;
-        progress(load, GATEWAYS[0]).await?;
-        let has_rejoined = cluster.control().replica(0).members().len() > 1;
-        super::stays_in_epoch(load, epoch + u64::from(has_rejoined)).await
+        super::stays_in_epoch(load, epoch).await
     };
     Fault::DeadStore.during(cluster, returning).await?;
     recovery(load).await
