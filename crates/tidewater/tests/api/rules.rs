@@ -377,3 +377,18 @@ async fn a_threshold_and_a_stored_rule_tell_of_a_caller_whom_a_cap_may_hide() {
     let rows = super::call_fields::exported(&cluster, &["activity"]).await;
     assert!(rows.iter().any(|row| row.starts_with("3,1,0,65535,") && row.ends_with(",0")), "{rows:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_id_can_have_an_alert_though_it_is_no_phone_number_or_another_with_a_plus() {
+    let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
+    let (ids, when) = ([0, 5_215_512_345_678, u64::MAX], "out_degree > 0");
+    apply(&cluster, "calls", &ids.map(|src| insert(src, 7, 1, 100))).await;
+    let rule = Conditions { when: when.into(), until: None };
+    let standings = cluster.client().check_rule::<Value>(&rule, &ids, Wanted::LATEST).await.unwrap().value;
+    assert!(standings.numbers.iter().all(|it| it.matches && it.calls.is_some()));
+    run(&cluster, &["rule", "create", "busy", "--when", when]).unwrap();
+    let _feed = webhook.feed(&cluster, "--rule busy");
+    ids.into_iter().for_each(|id| drop(webhook.expect(id, None)));
+    apply(&cluster, "verdict", &[Change::Flag(0)]).await;
+    webhook.expect(0, Some("mark"));
+}

@@ -190,7 +190,7 @@ async fn standings(
 async fn calls_made(pin: &Pin, ids: &[VertexId], memory: &Memory) -> Result<BTreeMap<VertexId, CallsMade>, QueryError> {
     let mut made = BTreeMap::new();
     for ids in ids.chunks(IDS_OF_A_QUERY) {
-        let ids = Vec::from_iter(ids.iter().map(|id| format!("+{id}"))).join(",");
+        let ids = Vec::from_iter(ids.iter().map(VertexId::to_string)).join(",");
         let sql = format!(
             "SELECT src, max(time_max), max(time_min), min(first_time_min), sum(weight) FROM edges WHERE src IN ({ids}) \
              GROUP BY src"

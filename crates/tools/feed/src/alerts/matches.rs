@@ -58,9 +58,9 @@ pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str)
 async fn in_pages(pin: &Pin, sql: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
     let mut alerts = Vec::<Alert>::new();
     loop {
-        let last = alerts.last().and_then(|alert| alert.get("id")).map_or("-1".into(), Value::to_string);
+        let last = alerts.last().and_then(|alert| alert.get("id")).map_or("-1".into(), |id| format!("'id:{id}'"));
         let next_rows = async |only: &str| {
-            let sql = format!("{sql}{only} AND id > +{last} ORDER BY id LIMIT {PAGE_ROWS}");
+            let sql = format!("{sql}{only} AND id > {last} ORDER BY id LIMIT {PAGE_ROWS}");
             pin.query::<Vec<Value>>(&sql).await.map(|answer| answer.value)
         };
         let page = next_rows("").await?;
