@@ -44,3 +44,17 @@ Nextest books each test's cores from `.config/nextest.toml`, and starts the long
 **A trap.** In the first run, five frozen nodes of four clusters died in the same 4 ms. That was the second in which the shell that had started the suite in the background ended. Its process group was then orphaned, and the kernel sends SIGHUP to such a group if it has stopped members. Start a background run with `setsid`.
 
 **The move into folders broke one thing that compiled.** The engine tells its own panics from a program's by their source paths. Two tests caught it, and a third now checks those folders.
+
+## Without Kafka
+
+A cluster of five seats keeps about 0.85 cores busy, so a fault test now books one. The simulator runs on all cores in the idle scheduling class, in the place of a low priority on 13.
+
+| One run each, in seconds | Before | After, with 27 failing tests |
+|---|--:|--:|
+| The tests' build | 287 | 243 |
+| Timed tests | 973 | 658, of which the last three minutes were failing tests that waited |
+| The simulator, and then the documentation's examples | 961 | 1,024 |
+| In all | 1,261 | 1,266 |
+
+So nothing was gained yet. The simulator ended five minutes after the timed tests, with two campaigns at a time, some of which have only ten seeds. The examples then took 70 s more.
+Four campaigns now run at once, the longest start first, and the examples follow the acceptance checks. That has not been measured.

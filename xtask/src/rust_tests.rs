@@ -15,10 +15,12 @@ pub fn build(shell: &Shell) -> Result<()> {
 
 /// Runs the tests that a busy machine cannot fail.
 pub fn untimed(shell: &Shell) -> Result<()> {
-    let outcome = nextest(shell, "untimed");
-    // Nextest does not run the examples in the documentation.
-    cmd!(shell, "cargo test --workspace --locked --no-fail-fast --quiet --doc").run()?;
-    outcome
+    nextest(shell, "untimed")
+}
+
+/// Runs the examples in the documentation, which nextest does not.
+pub fn examples(shell: &Shell) -> Result<()> {
+    Ok(cmd!(shell, "cargo test --workspace --locked --no-fail-fast --quiet --doc").run()?)
 }
 
 /// Runs the tests that may have time limits.

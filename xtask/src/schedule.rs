@@ -38,7 +38,8 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
     // These have time limits too, but mostly wait.
     let clients: [Stage; 3] =
         [("console", &console::test), ("python", &python::check), ("open bugs", &|shell| open_bugs::run(shell, false))];
-    let last: [Stage; 2] = [("acceptance", &accept), ("graphalytics", &graphalytics)];
+    let last: [Stage; 3] =
+        [("acceptance", &accept), ("graphalytics", &graphalytics), ("examples", &rust_tests::examples)];
 
     let (on_disk, in_memory) = (std::env::temp_dir(), folder.path());
     if cores.count() < CORES_TO_SHARE_MIN {
