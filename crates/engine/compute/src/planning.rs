@@ -8,11 +8,12 @@ use std::pin::pin;
 
 use bytemuck::{Pod, Zeroable};
 use futures::future::{maybe_done, poll_immediate};
-use itertools::Itertools;
 use tidewater_host::Lanes;
 use tidewater_model::format::take;
 use tidewater_model::{Change, Inserts, VertexId};
-use tidewater_placement::partitioner::{Batching, Hints, Mail, Malformed, Messages, Partitioner, Stop, Task, share_of};
+use tidewater_placement::partitioner::{
+    Batching, Board, Hints, Mail, Malformed, Messages, Partitioner, Stop, Task, share_of,
+};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::ARC_BYTES;
@@ -99,9 +100,10 @@ impl Edges {
         let own = peers.lanes().count().min(PARTITIONERS_MAX.div_ceil(workers));
         outbox.propose_least(0, own as u32);
         let count = (peers.exchange_by_leader(outbox).await?.least(0).unwrap_or(1) as usize).clamp(1, own);
-        let size_max = self.size_max / count as u64;
-        let share =
-            |share| Partitioner::for_share((peers.position(), workers), (share, count), size_max, self.batching);
+        let (size_max, board) = (self.size_max / count as u64, Board::new(count * workers));
+        let share = |share| {
+            Partitioner::for_share((peers.position(), workers), (share, count), size_max, self.batching, board.clone())
+        };
         self.shares = (0..count).map(share).collect();
         Ok(())
     }
@@ -123,8 +125,7 @@ impl Edges {
         chunks.push(edges.into());
         let share_of = |share: usize, count: usize| {
             let rows = chunks.iter().flat_map(move |it| part_of(&it.edges, share, count));
-            // A file that is in the order of its edges has a row for each call of one.
-            rows.map(|row| (row.src, row.dst)).dedup()
+            rows.map(|row| (row.src, row.dst))
         };
         self.add_shares(peers, share_of).await
     }
@@ -225,24 +226,31 @@ impl<'a, T: Send> Work<'a, T> {
         &mut self,
         lanes: &Lanes,
         epoch: &Epoch,
-        inbox: Option<Inbox>,
+        mut inbox: Option<Inbox>,
     ) -> Result<ControlFlow<T, (Outbox, bool)>, EpochError> {
-        let count = self.tasks.len();
-        let stops = each_share(lanes, &mut self.tasks, |share, task| {
-            let received = inbox.as_ref().map_or(Ok(Messages::new()), |inbox| receive(inbox, epoch, (share, count)));
-            Ok(match task.resume(received?)? {
-                Stop::Done(result) => ControlFlow::Break(result),
-                Stop::Exchange(mail) => ControlFlow::Continue((mail.is_ahead, address(mail, epoch))),
-            })
-        });
-        let (mut outbox, mut results, mut is_any_ahead) = (Outbox::default(), Vec::new(), false);
-        for stop in stops {
-            match stop.map_err(|Malformed| MISFIT)? {
-                ControlFlow::Break(result) => results.push(result),
-                ControlFlow::Continue((is_ahead, [bodies, lengths])) => {
-                    outbox.post(Channel::Partitioning, bodies);
-                    outbox.post(Channel::PartitioningLengths, lengths);
-                    is_any_ahead |= is_ahead;
+        let (count, mut outbox, mut results, mut is_any_ahead) =
+            (self.tasks.len(), Outbox::default(), Vec::new(), false);
+        let mut are_meeting = true;
+        while are_meeting {
+            let stops = each_share(lanes, &mut self.tasks, |share, task| {
+                let received = inbox.as_ref().map_or(Ok(Messages::new()), |it| receive(it, epoch, (share, count)));
+                Ok(match task.resume(received?)? {
+                    Stop::Meet => None,
+                    Stop::Done(result) => Some(ControlFlow::Break(result)),
+                    Stop::Exchange(mail) => Some(ControlFlow::Continue((mail.is_ahead, address(mail, epoch)))),
+                })
+            });
+            inbox = None;
+            let stops = stops.into_iter().collect::<Result<Vec<_>, _>>().map_err(|Malformed| MISFIT)?;
+            are_meeting = stops.iter().all(Option::is_none);
+            for stop in stops.into_iter().filter(|_| !are_meeting) {
+                match stop.ok_or(MISFIT)? {
+                    ControlFlow::Break(result) => results.push(result),
+                    ControlFlow::Continue((is_ahead, [bodies, lengths])) => {
+                        outbox.post(Channel::Partitioning, bodies);
+                        outbox.post(Channel::PartitioningLengths, lengths);
+                        is_any_ahead |= is_ahead;
+                    }
                 }
             }
         }
@@ -313,16 +321,17 @@ pub(crate) mod tests {
 
     /// The share of the edges that are cut, and the fullest part's load over the mean.
     fn quality(edges: &[(VertexId, VertexId)]) -> (f64, f64) {
-        let [alone, in_lanes] = [1, 3].map(|lanes| quality_on(lanes, edges));
-        (alone.0.max(in_lanes.0), alone.1.max(in_lanes.1))
+        let ways = [1, 3].into_iter().flat_map(|lanes| [Batching::Small, Batching::Large].map(|it| (lanes, it)));
+        let qualities = ways.map(|(lanes, batching)| quality_on(lanes, batching, edges));
+        qualities.fold((0.0, 0.0), |worst, (cut, imbalance)| (cut.max(worst.0), imbalance.max(worst.1)))
     }
 
     /// The same where the first worker has so many lanes, and each other has one more than the last.
-    fn quality_on(lanes: usize, edges: &[(VertexId, VertexId)]) -> (f64, f64) {
+    fn quality_on(lanes: usize, batching: Batching, edges: &[(VertexId, VertexId)]) -> (f64, f64) {
         let hints = in_memory(WORKERS, Settings::default(), async |peers| {
             let lanes = Lanes::shuffled(lanes + peers.rank(), 1);
             let mut peers = peers.with_lanes(lanes);
-            let mut added = Edges::new(&peers);
+            let mut added = Edges::with_batching(&peers, batching);
             for wave in edges.chunks(10_000) {
                 let share = wave.iter().copied().skip(peers.rank()).step_by(WORKERS);
                 added.add(&mut peers, share).await?;
@@ -385,6 +394,25 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn a_level_so_large_that_its_labels_are_sent_ahead_is_divided_as_well_for_few_bytes() {
+        let edges = towns(&[10_000; 60]);
+        let outcome = in_memory(2, Settings::default(), async |mut peers| {
+            let mut added = Edges::for_import(&peers);
+            let share = part_of(&edges, peers.rank(), 2).iter().copied();
+            added.add(&mut peers, share).await?;
+            let before = peers.bytes_sent(Traffic::Migration);
+            Ok((added.plan().finish(&mut peers).await?, peers.bytes_sent(Traffic::Migration) - before))
+        });
+        let (hints, bytes): (Vec<_>, Vec<_>) = outcome.unwrap().into_iter().unzip();
+        let owner = |id| hints.iter().find_map(|hints| hints.owner(id)).unwrap();
+        let cut = edges.iter().filter(|&&(src, dst)| owner(src) != owner(dst)).count() as f64 / edges.len() as f64;
+        let first_share = (0..600_000).filter(|&id| owner(id) == 0).count() as f64 / 600_000.0;
+        let bytes_an_edge = bytes.iter().sum::<u64>() / edges.len() as u64;
+        // The calls to anyone at all are a cut of 2.8%.
+        assert!(cut < 0.04 && (0.48..0.52).contains(&first_share) && bytes_an_edge < 30, "{cut} {bytes_an_edge}");
+    }
+
+    #[test]
     fn graphs_without_communities_are_still_balanced() {
         let pairs = Vec::from_iter((0..10_000).map(|pair| (2 * pair, 2 * pair + 1)));
         let chain = Vec::from_iter((0..10_000).map(|id| (id, id + 1)));
@@ -423,6 +451,11 @@ pub(crate) mod tests {
                 };
                 host.updates.append(record.encode()).await.unwrap();
                 host.runtime.sleep(Duration::from_millis(100)).await;
+            }
+            // The second reading needs no chunk from the store.
+            host.runtime.sleep(Duration::from_secs(1)).await;
+            for key in host.store.list(&format!("log/{}", ClusterId::from_seed(0))).await.unwrap() {
+                host.store.delete(&key).await.unwrap();
             }
             host.updates.append(Record::Source(SourceChange::EndImport { began }).encode()).await.unwrap();
             let first = reader.summary(Wanted { min_superstep: 0, min_cutoff: began + 1, wait }).await.unwrap();

@@ -82,7 +82,12 @@ fn run<T>(mut tasks: Vec<Task<'_, T>>, traffic: &mut Traffic) -> Result<Vec<T>> 
         let earlier = std::mem::replace(&mut before, latest.clone());
         let received = if is_ahead { earlier } else { latest };
         for (from, (task, received)) in tasks.iter_mut().zip(received).enumerate() {
-            match task.resume(received)? {
+            let mut stop = task.resume(received)?;
+            while matches!(stop, Stop::Meet) {
+                stop = task.resume(Messages::new())?;
+            }
+            match stop {
+                Stop::Meet => unreachable!("a worker's only partitioner has nobody to wait for"),
                 Stop::Done(result) => results.push(result),
                 Stop::Exchange(Mail { messages, is_ahead: is_next_ahead, .. }) => {
                     is_ahead = is_next_ahead;

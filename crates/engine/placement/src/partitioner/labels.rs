@@ -16,8 +16,10 @@ use fixedbitset::FixedBitSet;
 use tidewater_model::hash::{Map, mix};
 
 use super::arcs::Batching;
+use super::board::Board;
 use super::level::{Level, Rating, apply_changes};
 use super::link::{Link, Mail, Malformed, Messages, Node, Readers, items, join, reply, split};
+use crate::Slot;
 
 /// Everyone knows the load of a cluster that has one part in this many of the graph's.
 const HEAVY_RARITY: u64 = 4_096;
@@ -109,10 +111,18 @@ pub(super) async fn cluster(
     let first_label = |(&load, slot): (&u32, _)| if u64::from(load) < load_max { node(slot) } else { ALONE };
     let labels = level.loads().iter().zip(0..).map(first_label).collect();
     let resolution = (link.numbering.parts as f64 / PARTS_PER_RESOLUTION).max(1.0);
-    let propagation =
+    let mut propagation =
         Propagation::new(level, Goal::Clusters { total, resolution }, load_max, labels, level.loads().to_vec());
-    let labels = propagation.run(link, rounds_max).await?.labels;
-    Ok(labels.into_iter().zip(0..).map(|(label, slot)| if label == ALONE { node(slot) } else { label }).collect())
+    if let Some((board, counts)) = level.board() {
+        board.post_own(link, counts).await;
+        propagation.unposted = propagation.alone();
+    }
+    propagation.run(link, rounds_max).await?;
+    propagation.alone().into_iter().for_each(|slot| propagation.set_label(slot as usize, node(slot)));
+    if let Some((board, _)) = level.board() {
+        board.post_some(link, &propagation.labels, &mut propagation.unposted).await?;
+    }
+    Ok(propagation.labels)
 }
 
 /// Improves the part of each node here, which is a worker's rank, and makes no part fuller than `load_max`.
@@ -131,7 +141,17 @@ pub(super) async fn refine(
     let shares = link.tell((0..).zip(shares)).await;
     let load =
         shares.iter().flat_map(|message| items(message)).fold(0, |sum, [_, share]: [u32; 2]| share.saturating_add(sum));
-    Propagation::new(level, Goal::Parts, load_max, parts, vec![load]).run(link, rounds_max).await
+    let mut propagation = Propagation::new(level, Goal::Parts, load_max, parts, vec![load]);
+    if link.numbering.parts <= 1 << u8::BITS {
+        propagation.narrow_labels = Some(propagation.labels.iter().map(|&part| part as u8).collect());
+    }
+    match (level.board(), &propagation.narrow_labels) {
+        (Some((board, counts)), Some(labels)) => board.post_all(link, counts, labels).await?,
+        (Some((board, counts)), None) => board.post_all(link, counts, &propagation.labels).await?,
+        (None, _) => {}
+    }
+    let cut_weight = propagation.run(link, rounds_max).await?;
+    Ok(Labels { labels: propagation.labels, cut_weight })
 }
 
 struct Propagation<'a> {
@@ -146,6 +166,8 @@ struct Propagation<'a> {
     changed: FixedBitSet,
     /// By batch, those that have gone back since their last turn, and so count as changed until the turn after their next.
     refused: Vec<Vec<usize>>,
+    /// On the board, those whose labels have changed since any were last posted.
+    unposted: Vec<Slot>,
     /// How many moves have been granted to nodes here since that was last told.
     moved: u64,
     /// By slot, the load of each label whose home is here.
@@ -175,6 +197,7 @@ impl<'a> Propagation<'a> {
             narrow_labels: None,
             changed,
             refused,
+            unposted: Vec::new(),
             moved: 0,
             homed_loads,
             heavy_loads: Map::default(),
@@ -184,22 +207,22 @@ impl<'a> Propagation<'a> {
     }
 
     /// In each round, gives every node one chance to take a better label that has room for it, until few do.
-    async fn run(mut self, link: &Link, rounds_max: u64) -> Result<Labels, Malformed> {
-        if self.goal == Goal::Parts && link.numbering.parts <= 1 << u8::BITS {
-            self.narrow_labels = Some(self.labels.iter().map(|&part| part as u8).collect());
-        }
+    /// Returns the weight of the cut.
+    async fn run(&mut self, link: &Link, rounds_max: u64) -> Result<u64, Malformed> {
         let (nodes, batches) = (self.level.nodes(), self.level.batch_count().max(1));
         let is_import = matches!(self.level.batching(), Batching::Large);
         let lag = usize::from(is_import && self.level.is_large() && link.numbering.parts <= LAGGING_PARTS_MAX);
         let mut pending = Pending { replies: link.blank(), ..Pending::default() };
         let (mut heard, mut cut_weight, mut moved_before) = (vec![Messages::new(); batches], 0, nodes);
         let mut turns = rounds_max as usize * self.level.batch_count();
-        let mut step = 0;
+        let (mut step, board) = (0, self.level.board().map(|(board, _)| board));
         // The last moves are answered so many exchanges after their turn.
         while step < turns + lag + 2 * (1 + lag) {
             let (batch, changed) = (step % batches, (step >= batches).then_some(&self.changed));
             let news = match &self.narrow_labels {
                 _ if step >= turns => link.blank(),
+                Some(labels) if board.is_some() => Board::changes(link, labels, &mut self.unposted),
+                None if board.is_some() => Board::changes(link, &self.labels, &mut self.unposted),
                 Some(labels) => self.level.news(batch, labels, changed),
                 None => self.level.news(batch, &self.labels, changed),
             };
@@ -207,7 +230,13 @@ impl<'a> Propagation<'a> {
             let received = link.pass(Mail { messages, item_bytes: 0, is_ahead: lag > 0 }).await;
             step += 1;
             let Some(turn) = step.checked_sub(1 + lag) else { continue };
-            let [news, requests, replies, left, heavy, moved] = split(received, 6)?.try_into().or(Err(Malformed))?;
+            let [mut news, requests, replies, left, heavy, moved] =
+                split(received, 6)?.try_into().or(Err(Malformed))?;
+            match (board, self.narrow_labels.is_some()) {
+                (Some(board), true) => board.apply::<u8>(link, std::mem::take(&mut news)).await?,
+                (Some(board), false) => board.apply::<Node>(link, std::mem::take(&mut news)).await?,
+                (None, _) => {}
+            }
             self.settle(link, [requests, replies, left, heavy], lag, &mut pending)?;
             let (round, batch) = ((turn / batches) as u64, turn % batches);
             if batch == 0 && round > 0 && turn < turns {
@@ -232,7 +261,11 @@ impl<'a> Propagation<'a> {
                 pending.unasked = (batch, moves);
             }
         }
-        Ok(Labels { labels: self.labels, cut_weight })
+        Ok(cut_weight)
+    }
+
+    fn alone(&self) -> Vec<Slot> {
+        (0..).zip(&self.labels).filter(|&(_, &label)| label == ALONE).map(|(slot, _)| slot).collect()
     }
 
     /// What one exchange carries beside the `news` for a batch. With a round's first go the nodes that have moved since the
@@ -307,6 +340,7 @@ impl<'a> Propagation<'a> {
     fn set_label(&mut self, slot: usize, label: Node) {
         self.labels[slot] = label;
         self.changed.insert(slot);
+        self.unposted.extend(self.level.board().map(|_| slot as Slot));
         if let Some(narrow) = &mut self.narrow_labels {
             narrow[slot] = label as u8;
         }

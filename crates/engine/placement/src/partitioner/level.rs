@@ -4,6 +4,8 @@
 //! There are none. A worker tells each peer once which nodes it will want to hear of, arc by arc. From then on the peer
 //! sends bare labels in that order, and an arc need only say whose message to read next. While labels are being
 //! propagated, those messages are kept, and peers send only what has changed in them.
+//!
+//! An import's level that has few nodes for its arcs is instead on a [`Board`], where each arc finds its label.
 
 use std::ops::Range;
 
@@ -11,11 +13,15 @@ use bytemuck::Pod;
 use fixedbitset::FixedBitSet;
 
 use super::arcs::{Arc, Arcs, Batching, Weights};
+use super::board::Board;
 use super::link::{Link, Malformed, Messages, Node, Readers, items, read, write};
 use crate::Slot;
 
 /// Room for the short sections that may follow the labels in a message.
 const SPARE_BYTES: usize = 256;
+
+/// A level is on the board if each worker has two arcs for every so many nodes of all. That takes about as much memory.
+const BOARD_NODES_PER_TWO_ARCS: usize = 3;
 
 /// The edges from one node to those that have one label.
 #[derive(Clone, Copy)]
@@ -29,7 +35,10 @@ pub(super) struct Level {
     /// By slot.
     loads: Vec<u32>,
     degrees: Vec<u32>,
-    nodes: u64,
+    /// How many nodes each worker has.
+    counts: Vec<usize>,
+    board: Board,
+    is_on_board: bool,
     /// Every worker has the same number of these.
     batches: Vec<Batch>,
     batching: Batching,
@@ -44,12 +53,14 @@ struct Batch {
     weights: Vec<u8>,
     /// For each worker, the nodes here to which the arcs of its own batch lead.
     wanted: Vec<Vec<Slot>>,
+    /// On the board, each arc has the slot of its other end instead.
+    slots: Vec<Slot>,
 }
 
 impl Level {
     /// The finest level. Loads are as a partition counts them.
-    pub(super) async fn of_vertices(link: &Link, count: usize, arcs: Arcs) -> Result<Self, Malformed> {
-        let mut level = Self::new(link, vec![1; count], arcs).await?;
+    pub(super) async fn of_vertices(link: &Link, count: usize, arcs: Arcs, board: Board) -> Result<Self, Malformed> {
+        let mut level = Self::new(link, vec![1; count], arcs, board, false).await?;
         for (number, batch) in level.batches.iter().enumerate() {
             let mut weights = batch.weights.iter().copied().map(u32::from);
             for slot in level.batching.slots(number, count) {
@@ -59,17 +70,34 @@ impl Level {
         Ok(level)
     }
 
-    async fn new(link: &Link, loads: Vec<u32>, mut arcs: Arcs) -> Result<Self, Malformed> {
-        let sizes = link.gather(&[[loads.len() as u64, arcs.len() as u64]]).await;
-        let [nodes_max, arcs_max] = [0, 1].map(|kind| sizes.iter().map(|size| size[kind] as usize).max().unwrap_or(0));
+    /// If it `is_renamed`, the arcs lead to nodes of the finer level, whose labels on the board are those of this one.
+    async fn new(
+        link: &Link,
+        loads: Vec<u32>,
+        mut arcs: Arcs,
+        board: Board,
+        is_renamed: bool,
+    ) -> Result<Self, Malformed> {
+        let sizes = link.gather(&[[loads.len(), arcs.len()].map(|size| size as u64)]).await;
+        if sizes.len() != link.numbering.workers || sizes.iter().any(|&[nodes, _]| nodes > Slot::MAX.into()) {
+            return Err(Malformed);
+        }
+        let counts = Vec::from_iter(sizes.iter().map(|&[nodes, _]| nodes as usize));
+        let arcs_max = sizes.iter().map(|&[_, arcs]| arcs as usize).max().unwrap_or(0);
         let (batching, degrees) = (arcs.batching(), vec![0; loads.len()]);
-        let count = batching.count(nodes_max);
+        let count = batching.count(counts.iter().copied().max().unwrap_or(0));
         let batches_at_once = (batching.arcs_at_once() * count / arcs_max.max(1)).clamp(1, count.max(1));
-        let nodes = sizes.iter().map(|size| size[0]).fold(0, u64::saturating_add);
-        let mut level = Self { degrees, loads, nodes, batches: Vec::new(), batching, batches_at_once };
+        let all_arcs = sizes.iter().map(|&[_, arcs]| arcs as usize).fold(0, usize::saturating_add);
+        let is_on_board = matches!(batching, Batching::Large)
+            && counts.iter().sum::<usize>() <= all_arcs / link.numbering.parts / 2 * BOARD_NODES_PER_TWO_ARCS;
+        let batches = Vec::new();
+        let mut level = Self { degrees, loads, counts, board, is_on_board, batches, batching, batches_at_once };
         for batches in level.groups(count) {
-            let sections = batches.clone().map(|batch| level.add_batch(link, arcs.take(batch)));
+            let sections = batches.clone().map(|batch| level.add_batch(link, arcs.take(batch), is_renamed));
             let sections = sections.collect::<Result<_, _>>()?;
+            if is_on_board {
+                continue;
+            }
             for (batch, received) in batches.zip(link.exchange_together(sections).await?) {
                 let wanted: Vec<Vec<Slot>> = received.iter().map(|message| items(message).collect()).collect();
                 if wanted.iter().flatten().any(|&slot| slot as usize >= level.loads.len()) {
@@ -82,17 +110,33 @@ impl Level {
     }
 
     /// Returns which of each worker's nodes it will want to hear of.
-    fn add_batch(&mut self, link: &Link, arcs: Vec<Arc>) -> Result<Messages, Malformed> {
-        let slots = Vec::from_iter(self.slots(self.batches.len()));
+    fn add_batch(&mut self, link: &Link, arcs: Vec<Arc>, is_renamed: bool) -> Result<Messages, Malformed> {
+        let own_slots = Vec::from_iter(self.slots(self.batches.len()));
+        let others = arcs.iter().map(|arc| arc.other());
+        let others = match is_renamed {
+            true => self.board.read().labels(others.map(|other| link.numbering.locate(other)))?,
+            false => others.collect(),
+        };
         let (mut homes, mut messages) = (Vec::with_capacity(arcs.len()), link.blank());
-        for arc in &arcs {
-            let (home, slot) = link.numbering.locate(arc.other());
-            write(&mut messages[home], slot);
+        let mut slots = Vec::with_capacity(if self.is_on_board { arcs.len() } else { 0 });
+        for (arc, other) in arcs.iter().zip(others) {
+            let (home, slot) = link.numbering.locate(other);
+            if self.is_on_board {
+                slots.push(slot)
+            } else {
+                write(&mut messages[home], slot)
+            }
             homes.push(home as u16);
-            self.degrees[*slots.get(arc.position()).ok_or(Malformed)?] += 1;
+            self.degrees[*own_slots.get(arc.position()).ok_or(Malformed)?] += 1;
         }
-        self.batches.push(Batch { homes, weights: arcs.iter().map(|arc| arc.weight()).collect(), wanted: Vec::new() });
+        let weights = arcs.iter().map(|arc| arc.weight()).collect();
+        self.batches.push(Batch { homes, weights, wanted: Vec::new(), slots });
         Ok(messages)
+    }
+
+    /// The board, if this level is on it, and how many nodes each worker has.
+    pub(super) fn board(&self) -> Option<(&Board, &[usize])> {
+        self.is_on_board.then_some((&self.board, &self.counts))
     }
 
     /// So many batches, in the runs that share an exchange.
@@ -103,7 +147,7 @@ impl Level {
 
     /// How many nodes all workers have.
     pub(super) fn nodes(&self) -> u64 {
-        self.nodes
+        self.counts.iter().sum::<usize>() as u64
     }
 
     /// By slot.
@@ -136,19 +180,26 @@ impl Level {
         labels: &[Node],
         mut visit: impl FnMut(usize, &mut [Rating]),
     ) -> Result<(), Malformed> {
+        if let Some((board, counts)) = self.board() {
+            board.post_all(link, counts, labels).await?;
+        }
         for batches in self.groups(self.batches.len()) {
             self.rate_group(link, batches, labels, &mut visit).await?;
         }
         Ok(())
     }
 
+    /// On the board, the labels must have been posted.
     async fn rate_group(
         &self,
         link: &Link,
-        batches: Range<usize>,
+        mut batches: Range<usize>,
         labels: &[Node],
         mut visit: impl FnMut(usize, &mut [Rating]),
     ) -> Result<(), Malformed> {
+        if self.is_on_board {
+            return batches.try_for_each(|batch| self.rate::<Node>(batch, &Messages::new(), &mut visit));
+        }
         let heard =
             link.exchange_together(batches.clone().map(|batch| self.news(batch, labels, None)).collect()).await?;
         batches.zip(heard).try_for_each(|(batch, heard)| self.rate::<Node>(batch, &heard, &mut visit))
@@ -168,30 +219,40 @@ impl Level {
         self.batches[batch].wanted.iter().map(news_of).collect()
     }
 
-    /// Shows `visit` the nodes of one batch, given the [news](Self::news) that it has heard.
+    /// Shows `visit` the nodes of one batch, given the [news](Self::news) that it has heard, or else the board.
     pub(super) fn rate<Label: Pod + Into<Node>>(
         &self,
         batch: usize,
         heard: &Messages,
         mut visit: impl FnMut(usize, &mut [Rating]),
     ) -> Result<(), Malformed> {
-        let Batch { homes, weights, .. } = &self.batches[batch];
-        let mut readers = Readers::new(heard);
+        let Batch { homes, weights, slots, .. } = &self.batches[batch];
+        let homes = homes.iter().map(|&home| usize::from(home));
+        let labels = if self.is_on_board {
+            self.board.read().labels(homes.zip(slots.iter().copied()))?
+        } else {
+            let (mut readers, mut labels) = (Readers::new(heard), Vec::with_capacity(weights.len()));
+            for home in homes {
+                labels.push(readers.next::<Label>(home)?.into());
+            }
+            labels
+        };
         let mut ratings = Ratings::default();
         let mut first = 0;
         for slot in self.slots(batch).filter(|&slot| self.degrees[slot] > 0) {
             let arcs = first..first + self.degrees[slot] as usize;
             first = arcs.end;
             ratings.reset(arcs.len());
-            for (&home, &weight) in homes[arcs.clone()].iter().zip(&weights[arcs]) {
-                ratings.add(readers.next::<Label>(home.into())?.into(), weight.into());
+            for (&label, &weight) in labels[arcs.clone()].iter().zip(&weights[arcs]) {
+                ratings.add(label, weight.into());
             }
             visit(slot, &mut ratings.list);
         }
         Ok(())
     }
 
-    /// The level that has a node for each cluster, and that node for each of the nodes here.
+    /// The level that has a node for each cluster, and that node for each of the nodes here. On the board, the
+    /// clusters must have been posted.
     pub(super) async fn contract(&self, link: &Link, clusters: Vec<Node>) -> Result<(Self, Vec<Node>), Malformed> {
         let numbering = link.numbering;
         let mut loads = Vec::<u32>::new();
@@ -207,7 +268,8 @@ impl Level {
         };
         let members = clusters.iter().copied().zip(self.loads.iter().copied());
         let parents = link.ask(members, number).await?;
-        drop((clusters, coarse_slots));
+        // The board keeps the clusters' old names until all arcs have gone to their parents.
+        let (names, coarse_slots) = if self.is_on_board { (&clusters, coarse_slots) } else { (&parents, Vec::new()) };
 
         let mut arcs = Arcs::new(Weights::Counts, self.batching);
         for batches in self.groups(self.batches.len()) {
@@ -217,7 +279,7 @@ impl Level {
                 let (home, coarse_slot) = numbering.locate(parents[slot]);
                 let message = &mut messages[home];
                 write(message, coarse_slot);
-                for &Rating { label, weight } in ratings.iter().filter(|rating| rating.label != parents[slot]) {
+                for &Rating { label, weight } in ratings.iter().filter(|rating| rating.label != names[slot]) {
                     for left in (1..=weight).rev().step_by(u8::MAX.into()) {
                         write(message, u8::try_from(left).unwrap_or(u8::MAX));
                         write(message, label);
@@ -225,7 +287,7 @@ impl Level {
                 }
                 write(message, 0_u8);
             };
-            self.rate_group(link, batches, &parents, forward).await?;
+            self.rate_group(link, batches, names, forward).await?;
             for message in link.exchange(messages).await {
                 let message = &mut &*message;
                 while !message.is_empty() {
@@ -239,7 +301,13 @@ impl Level {
                 }
             }
         }
-        Ok((Self::new(link, loads, arcs).await?, parents))
+        drop(clusters);
+        if self.is_on_board {
+            let mut used = Vec::from_iter((0..).zip(&coarse_slots).filter(|it| *it.1 != Slot::MAX).map(|it| it.0));
+            let nodes = Vec::from_iter(coarse_slots.into_iter().map(|slot| numbering.node(slot).unwrap_or_default()));
+            self.board.post_some(link, &nodes, &mut used).await?;
+        }
+        Ok((Self::new(link, loads, arcs, self.board.clone(), self.is_on_board).await?, parents))
     }
 }
 

@@ -28,7 +28,8 @@ pub struct Malformed;
 /// One worker's part in a computation that all of them run together.
 pub struct Task<'a, T> {
     future: Pin<Box<dyn Future<Output = Result<T, Malformed>> + Send + 'a>>,
-    mail: Arc<Mutex<Mail>>,
+    /// None while it waits for a [meeting](Stop::Meet).
+    mail: Arc<Mutex<Option<Mail>>>,
 }
 
 /// What passes between a [`Task`] and its caller.
@@ -47,6 +48,8 @@ pub struct Mail {
 pub enum Stop<T> {
     /// These are to be exchanged.
     Exchange(Mail),
+    /// It is to go on once its worker's other partitioners have come as far.
+    Meet,
     /// This is its result.
     Done(T),
 }
@@ -62,10 +65,10 @@ impl<'a, T> Task<'a, T> {
 
     /// Goes on with what the last exchange brought, which at first is nothing.
     pub fn resume(&mut self, received: Messages) -> Result<Stop<T>, Malformed> {
-        self.mail.lock().messages = received;
+        *self.mail.lock() = Some(Mail { messages: received, ..Mail::default() });
         match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => result.map(Stop::Done),
-            Poll::Pending => Ok(Stop::Exchange(std::mem::take(&mut self.mail.lock()))),
+            Poll::Pending => Ok(self.mail.lock().take().map_or(Stop::Meet, Stop::Exchange)),
         }
     }
 }
@@ -99,7 +102,7 @@ impl Numbering {
 /// A task's end of the exchanges.
 pub(super) struct Link {
     pub numbering: Numbering,
-    mail: Arc<Mutex<Mail>>,
+    mail: Arc<Mutex<Option<Mail>>>,
 }
 
 impl Link {
@@ -118,12 +121,21 @@ impl Link {
     }
 
     pub(super) async fn pass(&self, mail: Mail) -> Messages {
+        let mut received = self.stop(Some(mail)).await;
+        received.resize(self.numbering.workers, Vec::new());
+        received
+    }
+
+    /// Waits for the partitioners of this worker alone.
+    pub(super) async fn meet(&self) {
+        self.stop(None).await;
+    }
+
+    async fn stop(&self, mail: Option<Mail>) -> Messages {
         *self.mail.lock() = mail;
         let mut has_stopped = false;
         poll_fn(|_| if std::mem::replace(&mut has_stopped, true) { Poll::Ready(()) } else { Poll::Pending }).await;
-        let mut received = std::mem::take(&mut self.mail.lock().messages);
-        received.resize(self.numbering.workers, Vec::new());
-        received
+        self.mail.lock().take().unwrap_or_default().messages
     }
 
     /// Several exchanges in one. Every worker must give as many.

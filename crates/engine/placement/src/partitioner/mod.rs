@@ -8,6 +8,7 @@
 //! The result is only a hint. No answer depends on it, and none of it is stored.
 
 mod arcs;
+mod board;
 mod hints;
 mod labels;
 mod level;
@@ -19,6 +20,7 @@ use tidewater_model::{Rank, VertexId};
 
 pub use self::arcs::Batching;
 use self::arcs::{Arcs, Weights};
+pub use self::board::Board;
 pub use self::hints::{Hints, share_of};
 use self::hints::{Share, Turn};
 use self::labels::Labels;
@@ -54,6 +56,7 @@ pub struct Partitioner {
     /// The vertices whose home is this worker.
     index: IdIndex,
     arcs: Arcs,
+    board: Board,
     size_max: u64,
     has_ignored_edges: bool,
 }
@@ -61,22 +64,24 @@ pub struct Partitioner {
 impl Partitioner {
     /// That of one of so many workers. It ignores the edges that come once its [`Partitioner::size`] is `size_max`.
     pub fn new(rank: Rank, workers: usize, size_max: u64, batching: Batching) -> Self {
-        Self::for_share((rank, workers), (0, 1), size_max, batching)
+        Self::for_share((rank, workers), (0, 1), size_max, batching, Board::new(workers))
     }
 
     /// The same where each worker runs so many `shares` side by side. This one has the vertices for which [`share_of`] is
-    /// `share`. In messages, and as a home, its rank is `share * workers + rank`.
+    /// `share`. In messages, and as a home, its rank is `share * workers + rank`. They all have one `board`.
     pub fn for_share(
         (rank, workers): (Rank, usize),
         (share, shares): (usize, usize),
         size_max: u64,
         batching: Batching,
+        board: Board,
     ) -> Self {
         let arcs = Arcs::new(Weights::Directions, batching);
         Self {
             numbering: Numbering { rank: share * workers + rank, workers: shares * workers, parts: workers },
             index: IdIndex::default(),
             arcs,
+            board,
             size_max,
             has_ignored_edges: false,
         }
@@ -95,31 +100,32 @@ impl Partitioner {
     ) -> Task<'a, ()> {
         let numbering = self.numbering;
         let mut messages = vec![Vec::new(); numbering.workers];
-        for (src, dst) in edges.into_iter().filter(|(src, dst)| src != dst) {
-            write(&mut messages[home(dst)], [dst, src]);
+        for (src, dst, is_returned) in pairs_of(edges) {
+            let message = &mut messages[home(dst)];
+            write(message, dst);
+            write(message, Other { end: src, is_returned: is_returned.into() });
         }
         // The callee's home numbers it, the caller's home does the same, and each keeps an arc to the other.
         Task::new(numbering, async move |link| {
             let mut forwarded = link.blank();
-            self.number_each(
-                link.exchange_items(messages, size_of::<[VertexId; 2]>()).await,
-                |_, callee, src: VertexId| {
-                    write(&mut forwarded[home(src)], src);
-                    write(&mut forwarded[home(src)], callee);
-                },
-            );
-            let mut returned = link.blank();
-            let received = link.exchange_items(forwarded, size_of::<VertexId>() + size_of::<Node>()).await;
-            self.number_each(received, |arcs, caller, callee: Node| {
-                let (home, slot) = numbering.locate(callee);
-                arcs.add(numbering.locate(caller).1, callee, OUTGOING);
-                write(&mut returned[home], [slot, caller]);
+            let received = link.exchange_items(messages, size_of::<VertexId>() + size_of::<Other<VertexId>>()).await;
+            self.number_each(received, |_, callee, Other { end: src, is_returned }: Other<VertexId>| {
+                let message = &mut forwarded[home(src)];
+                write(message, src);
+                write(message, Other { end: callee, is_returned });
             });
-            for [slot, caller] in link.exchange(returned).await.iter().flat_map(|message| items::<[u32; 2]>(message)) {
-                if slot >= self.index.slot_count() {
+            let mut returned = link.blank();
+            let received = link.exchange_items(forwarded, size_of::<VertexId>() + size_of::<Other<Node>>()).await;
+            self.number_each(received, |arcs, caller, Other { end: callee, is_returned }: Other<Node>| {
+                let ((home, slot), is_returned) = (numbering.locate(callee), is_returned != 0);
+                arcs.add(numbering.locate(caller).1, callee, OUTGOING | (INCOMING * u8::from(is_returned)));
+                write(&mut returned[home], [slot << 1 | u32::from(is_returned), caller]);
+            });
+            for [word, caller] in link.exchange(returned).await.iter().flat_map(|message| items::<[u32; 2]>(message)) {
+                if word >> 1 >= self.index.slot_count() {
                     return Err(Malformed);
                 }
-                self.arcs.add(slot, caller, INCOMING);
+                self.arcs.add(word >> 1, caller, INCOMING | (OUTGOING * (word & 1) as u8));
             }
             Ok(())
         })
@@ -148,9 +154,9 @@ impl Partitioner {
 
     /// Divides the vertices into one part for each worker, of about equal loads and with few edges between them.
     pub fn finish(self) -> Task<'static, Hints> {
-        let Self { numbering, index, arcs, has_ignored_edges, .. } = self;
+        let Self { numbering, index, arcs, board, has_ignored_edges, .. } = self;
         Task::new(numbering, async move |link| {
-            let level = Level::of_vertices(&link, index.slot_count() as usize, arcs).await?;
+            let level = Level::of_vertices(&link, index.slot_count() as usize, arcs, board).await?;
             let owner = |part: Node| if (part as usize) < numbering.parts { Ok(part as u16) } else { Err(Malformed) };
             let (Labels { labels, cut_weight }, turns) = partition(&link, level).await?;
             let owners = labels.into_iter().map(owner).collect::<Result<_, _>>()?;
@@ -158,6 +164,32 @@ impl Partitioner {
             Ok(Hints::new(Share { index, owners, turns }, link.sum(cut_weight).await / 2, is_whole))
         })
     }
+}
+
+/// The far end of an edge, and whether there is an edge back too.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, packed)]
+struct Other<End> {
+    end: End,
+    is_returned: u8,
+}
+
+/// The edges, of which those that join the same two vertices are one if they lie near each other. Each says whether it is
+/// returned.
+fn pairs_of(edges: impl IntoIterator<Item = (VertexId, VertexId)>) -> Vec<(VertexId, VertexId, bool)> {
+    let (mut pairs, mut recent) = (Vec::<(VertexId, VertexId, bool)>::new(), [usize::MAX; 1 << 10]);
+    for (src, dst) in edges.into_iter().filter(|(src, dst)| src != dst) {
+        let last = &mut recent[share_of(src.wrapping_add(dst), 1 << 10)];
+        match pairs.get_mut(*last) {
+            Some(pair) if (pair.0, pair.1) == (src, dst) => {}
+            Some(pair) if (pair.0, pair.1) == (dst, src) => pair.2 = true,
+            _ => {
+                *last = pairs.len();
+                pairs.push((src, dst, false));
+            }
+        }
+    }
+    pairs
 }
 
 /// The part and the turn of each node of the finest level.
