@@ -31,7 +31,7 @@ pub(crate) async fn load(client: &Client, world: &World, slice: Share, bulk: boo
     let sources =
         slice.split(PARTS).flat_map(|part| ["edges", "flags"].map(|kind| source(world, part, kind))).collect();
     let rows = world.edges_estimate() / u64::from(slice.count());
-    let importer = Importer::new(&client, Import { sources, rows, latest: None }).taking_old_calls();
+    let importer = Importer::new(&client, Import { sources, rows, latest: None }).taking_old_calls().in_batches(!bulk);
     let chunk_turns = bulk.then(|| Semaphore::new((CHUNKS_IN_FLIGHT / slice.count() as usize).max(1)));
     let parts = slice.split(PARTS).map(|part| load_part(&client, &importer, world, part, chunk_turns.as_ref()));
     let loaded = try_join_all(parts).await?;

@@ -70,6 +70,9 @@ pub struct ImportBeginning {
     /// The time of its latest call, if that is known.
     #[serde(default)]
     pub latest: Option<u32>,
+    /// Its rows come in batches, and not in chunks, so the log must have room for all of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_batches: bool,
 }
 
 /// Ends an import.

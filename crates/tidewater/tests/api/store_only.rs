@@ -62,6 +62,12 @@ async fn an_import_that_no_disk_could_hold_is_refused_before_its_first_row() {
     let cluster = start(&["--workers=1"]).await;
     let Err(Error::Refused(problem)) = send_one_of(&cluster, 1 << 50).await else { panic!("it was taken") };
     assert!(problem.status == 413 && problem.detail.contains("MB to spare"), "{problem:?}");
+    let import = Import { sources: vec![Source::new("file").unwrap()], rows: 1 << 50, latest: None };
+    eventually("the log's disks are known", async || {
+        let importer = Importer::new(&cluster.client(), import.clone()).in_batches(true);
+        matches!(importer.declare().await, Err(Error::Refused(it)) if it.detail.contains("coordinators' disks"))
+    })
+    .await;
     assert_eq!(edges(&cluster).await.len(), 0);
 }
 

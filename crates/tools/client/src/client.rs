@@ -129,8 +129,12 @@ impl Client {
         Ok(answer.position)
     }
 
-    pub(crate) async fn begin_import(&self, Import { sources, rows, latest }: Import) -> Result<Position, Error> {
-        let beginning = ImportBeginning { sources, rows, latest };
+    pub(crate) async fn begin_import(
+        &self,
+        Import { sources, rows, latest }: Import,
+        in_batches: bool,
+    ) -> Result<Position, Error> {
+        let beginning = ImportBeginning { sources, rows, latest, in_batches };
         let answer: Acknowledgement = self.session.post_json("/v1/imports/begin", &beginning, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_api::{NO_SUCH_CHUNK, PartOfImport, StoredChunk};
+use tidewater_api::{LARGE_IMPORT_ROWS, NO_SUCH_CHUNK, PartOfImport, StoredChunk};
 use tidewater_model::{Batch, BulkChunk, Import, Position};
 use tokio::sync::Mutex;
 
@@ -21,6 +21,7 @@ pub struct Importer {
     client: Client,
     import: Import,
     take_old_calls: bool,
+    is_in_batches: bool,
     rows_sent: AtomicU64,
     /// The position of the declaration, while the import is open.
     began: Mutex<Option<Position>>,
@@ -33,6 +34,7 @@ impl Importer {
             client: client.clone(),
             import,
             take_old_calls: false,
+            is_in_batches: false,
             rows_sent: AtomicU64::new(0),
             began: Mutex::default(),
         }
@@ -41,6 +43,11 @@ impl Importer {
     /// For rows that were within the cluster's [bounds](Client::bounds). None is then refused for having aged since.
     pub fn taking_old_calls(self) -> Self {
         Self { take_old_calls: true, ..self }
+    }
+
+    /// Says whether its rows come in batches, which the log must have room for, or in chunks.
+    pub fn in_batches(self, is_in_batches: bool) -> Self {
+        Self { is_in_batches, ..self }
     }
 
     /// Has no effect.
@@ -112,6 +119,10 @@ impl Importer {
             return Ok(position);
         }
         let rows = self.import.rows.saturating_sub(self.rows_sent.load(Ordering::Relaxed));
-        Ok(*began.insert(self.client.begin_import(Import { rows, ..self.import.clone() }).await?))
+        Ok(*began.insert(
+            self.client
+                .begin_import(Import { rows, ..self.import.clone() }, self.is_in_batches && rows >= LARGE_IMPORT_ROWS)
+                .await?,
+        ))
     }
 }

@@ -79,7 +79,7 @@ pub async fn send(
 ) -> Result<Position> {
     let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
-    let importer = Importer::new(client, Import { sources, rows, latest }).taking_old_calls();
+    let importer = Importer::new(client, Import { sources, rows, latest }).taking_old_calls().in_batches(!bulk);
     if rows >= LARGE_IMPORT_ROWS {
         // One that cannot fit is refused before any of its rows is claimed.
         importer.declare().await?;

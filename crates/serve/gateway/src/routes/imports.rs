@@ -39,12 +39,12 @@ pub async fn begin(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let ImportBeginning { sources, rows, latest } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let ImportBeginning { sources, rows, latest, in_batches } = body.receive(BATCH_BODY).await?.json(&headers)?;
     if !(1..=Import::SOURCES_MAX).contains(&sources.len()) {
         let detail = format!("an import has from 1 to {} `sources`", Import::SOURCES_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    writes.chunks.ensure_room(cluster.writer(START_WAIT).await?, rows, &cluster.update_seats()).await?;
+    writes.chunks.ensure_room(cluster.writer(START_WAIT).await?, rows, in_batches, &cluster.update_seats()).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), sources.iter().cloned());
     change_source(&writes, &caller, intent, SourceChange::BeginImport(Import { sources, rows, latest })).await
 }

@@ -24,6 +24,8 @@ use super::{CallDates, RecentEnds};
 use crate::limits::{CHUNK_CHECKS_MAX, CHUNK_CHECKS_MIN, DESCRIPTION_AGE_MAX, DESCRIPTIONS_MAX, STORED_ROW_BYTES};
 use crate::refusal::Refusal;
 
+const LOG_DISKS_HAVE: &str = "most coordinators' disks have";
+
 pub struct Chunks {
     checks: Semaphore,
     /// The setting of this name.
@@ -88,9 +90,23 @@ impl Chunks {
     }
 
     /// Refuses a large import that would fill the store's disk, or those of most coordinators. A bucket does not tell its room.
-    pub async fn ensure_room(&self, writer: &Writer, rows: u64, seats: &[LogSeat]) -> Result<(), Refusal> {
+    pub async fn ensure_room(
+        &self,
+        writer: &Writer,
+        rows: u64,
+        is_in_batches: bool,
+        seats: &[LogSeat],
+    ) -> Result<(), Refusal> {
         if rows < LARGE_IMPORT_ROWS {
             return Ok(());
+        }
+        if is_in_batches {
+            return ensure_fit(
+                rows,
+                spare_bytes_of_most(seats),
+                LOG_DISKS_HAVE,
+                "Make room, or import them with --bulk",
+            );
         }
         ensure_fit(rows, writer.store().spare_bytes().await, "the store's disk has", "Make room there")?;
         if self.are_in_store_only(writer, rows) {
@@ -98,7 +114,7 @@ impl Chunks {
         }
         let advice = "The log keeps a copy of an import unless it is trimmed. Make room, or set `trim_after` if the store \
                       may have the only copy, and leave `imports_in_store_only` unset";
-        ensure_fit(rows, spare_bytes_of_most(seats), "most coordinators' disks have", advice)
+        ensure_fit(rows, spare_bytes_of_most(seats), LOG_DISKS_HAVE, advice)
     }
 
     /// Has the store keep an admitted chunk of an import that has declared so many rows, and logs all of any copy but the
