@@ -94,14 +94,14 @@ impl Owner {
         shard.edit(slots.senders(), |mut editor, slots| editor.admit_all(vertices, slots, memory))?;
         shard.edit(&mut *staged, |mut editor, staged| {
             let (lane, mut runs) = (editor.lane.number(), Vec::new());
-            for from in 0..lanes.count() {
+            for (from, records) in records.iter().enumerate() {
                 let own = slots.between(lane, from);
                 for &End { at, other, calls } in ends.between(from, lane) {
                     let other = slots.between(other.lane as usize, from)[other.at as usize];
                     staged.add(layout.local(own[at as usize]), other, calls);
                 }
                 runs.extend(callers.between(from, lane).iter().map(|&Caller { at, records: [start, end] }| {
-                    (own[at as usize], &records[from][start as usize..end as usize])
+                    (own[at as usize], &records[start as usize..end as usize])
                 }));
             }
             editor.add_calls(&mut runs, now, memory)?;

@@ -14,6 +14,9 @@ use crate::sorting::staged;
 const BUCKET_BITS: u32 = 14;
 const NIBBLE_MAX: u32 = 15;
 
+/// As [`Lane::set_ties`] takes it.
+type NewTie = (Slot, EdgePair, u8, u16);
+
 /// What some rows add to one end of a tie.
 #[derive(Clone, Copy)]
 pub(super) struct Calls {
@@ -95,7 +98,7 @@ pub(super) struct Staging {
     /// What [`Staging::merge_piece`] leaves for [`Staging::write_piece`]: each slot with its number of ties, those, and
     /// their other ends.
     slots: Vec<(Slot, usize)>,
-    ties: Vec<(Slot, EdgePair, u8, u16)>,
+    ties: Vec<NewTie>,
     others: Vec<VertexRef>,
 }
 
@@ -209,7 +212,7 @@ fn sum(ends: &[End], is_windowed: bool) -> EdgePair {
 
 impl Editor<'_> {
     /// For a vertex that has none, in a full run.
-    fn set_first_ties(&mut self, slot: Slot, (ties, others): (&[(Slot, EdgePair, u8, u16)], &[VertexRef])) {
+    fn set_first_ties(&mut self, slot: Slot, (ties, others): (&[NewTie], &[VertexRef])) {
         self.lane.set_ties(slot, ties);
         let vertex = self.lane.head(slot).vertex_ref();
         for (&(mirror, edges, ..), &other) in ties.iter().zip(others) {
