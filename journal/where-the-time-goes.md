@@ -62,6 +62,8 @@ The log's leader sent 170 MB a second by its interfaces, which count the tunnel 
 
 Workers kept 1.3 cores busy on average. A wave is one chunk of about 39,000 rows for each worker, with several barriers, so each reading is about 5,600 waves. The preview also waited for the slower loaders. The plan sent 22 GB from the leader alone.
 
+[A later entry](bulk-imports.md) corrects two of these: a chunk has 500,000 rows, so a reading was about 940 waves, and every worker sent as much as the leader.
+
 ## A tenth, on three workers
 
 `3816547c` took 807 s to import 40M subscribers. At 200,000 updates a second a superstep took 470 ms, and freshness was 1,184 / 2,703 ms. There the driving thread computed for 65% of the time, yet only 2 to 3.5 cores of 8 were busy.
