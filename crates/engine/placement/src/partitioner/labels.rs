@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytemuck::Pod;
 use fixedbitset::FixedBitSet;
+use tidewater_model::format::{append, take};
 use tidewater_model::hash::{Map, mix};
 
 use super::arcs::Batching;
 use super::board::Board;
 use super::level::{Level, Rating, apply_changes};
-use super::link::{Link, Mail, Malformed, Messages, Node, Readers, items, join, reply, split};
+use super::link::{Link, Mail, Malformed, Messages, Node, items, join, read, split};
 use crate::Slot;
 
 /// Everyone knows the load of a cluster that has one part in this many of the graph's.
@@ -271,9 +272,13 @@ impl<'a> Propagation<'a> {
     /// What one exchange carries beside the `news` for a batch. With a round's first go the nodes that have moved since the
     /// last, and the loads of parts, by which an overfull one sheds its excess in the course of a round.
     fn sections(&mut self, link: &Link, news: Messages, batch: usize, pending: &mut Pending) -> Vec<Messages> {
-        let loads = self.level.loads();
-        let requests = pending.unasked.1.iter().map(|wish| (wish.to, [loads[wish.slot], wish.others_load_max]));
-        let (requests, left) = (link.address(requests), link.address(pending.left.drain(..)));
+        let (mut requests, mut left) = (link.blank(), link.blank());
+        // Loads are mostly small, and most requests need no room to be left in their label.
+        for &Move { slot, to, others_load_max, .. } in &pending.unasked.1 {
+            let room = self.load_max.saturating_sub(others_load_max.into());
+            append(link.about(to, &mut requests), &(self.level.loads()[slot], room));
+        }
+        pending.left.drain(..).for_each(|(label, load)| append(link.about(label, &mut left), &load));
         pending.unanswered.push_back(std::mem::take(&mut pending.unasked));
         let heavy = if batch == 0 || self.goal != Goal::Parts { self.take_untold(link) } else { Vec::new() };
         let moved = Vec::from_iter((batch == 0).then(|| std::mem::take(&mut self.moved)));
@@ -289,11 +294,18 @@ impl<'a> Propagation<'a> {
         lag: usize,
         pending: &mut Pending,
     ) -> Result<(), Malformed> {
-        for [slot, load] in all::<[u32; 2]>(&left) {
-            let homed = *self.homed_loads.get(slot as usize).ok_or(Malformed)?;
-            self.set_homed_load(slot as usize, homed.saturating_sub(load));
+        for mut left in left.iter().map(Vec::as_slice) {
+            while !left.is_empty() {
+                let (label, load) = (read::<Slot>(&mut left)? as usize, take(&mut left).or(Err(Malformed))?);
+                self.set_homed_load(label, self.homed_loads.get(label).ok_or(Malformed)?.saturating_sub(load));
+            }
         }
-        pending.replies = reply(requests, |label, request| self.grant(label, request))?;
+        for (mut requests, replies) in requests.iter().map(Vec::as_slice).zip(&mut pending.replies) {
+            while !requests.is_empty() {
+                let (label, request) = (read::<Slot>(&mut requests)?, take(&mut requests).or(Err(Malformed))?);
+                append(replies, &self.grant(label as usize, request).ok_or(Malformed)?);
+            }
+        }
         for [label, load] in all::<[u32; 2]>(&heavy) {
             match u64::from(load) >= self.heavy_load_min {
                 true => self.heavy_loads.insert(label, load),
@@ -302,9 +314,9 @@ impl<'a> Propagation<'a> {
         }
         let is_due = pending.unanswered.len() == 2 * (1 + lag);
         let (batch, moves) = pending.unanswered.pop_front_if(|_| is_due).unwrap_or_default();
-        let mut replies = Readers::new(&replies);
+        let mut replies = Vec::from_iter(replies.iter().map(Vec::as_slice));
         for Move { slot, from, to, .. } in moves {
-            match replies.next::<u32>(link.numbering.locate(to).0)? {
+            match take::<u32>(&mut replies[link.numbering.locate(to).0]).or(Err(Malformed))? {
                 0 => {
                     self.set_label(slot, from);
                     self.refused[batch].push(slot);
@@ -320,9 +332,9 @@ impl<'a> Propagation<'a> {
     }
 
     /// The label's new load, or 0 for a refusal.
-    fn grant(&mut self, label: usize, [load, others_load_max]: [u32; 2]) -> Option<u32> {
+    fn grant(&mut self, label: usize, (load, room): (u32, u64)) -> Option<u32> {
         let homed = *self.homed_loads.get(label)?;
-        if homed > others_load_max || u64::from(homed) + u64::from(load) > self.load_max {
+        if u64::from(homed).saturating_add(room.max(load.into())) > self.load_max {
             return Some(0);
         }
         self.set_homed_load(label, homed.saturating_add(load));

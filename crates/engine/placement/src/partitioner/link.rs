@@ -164,45 +164,35 @@ impl Link {
     pub(super) async fn ask<Question: Pod, Reply: Pod>(
         &self,
         questions: impl Iterator<Item = (Node, Question)> + Clone,
-        answer: impl FnMut(usize, Question) -> Option<Reply>,
+        mut answer: impl FnMut(usize, Question) -> Option<Reply>,
     ) -> Result<Vec<Reply>, Malformed> {
-        let asked = self.tell(questions.clone()).await;
-        let replies = self.exchange(reply(asked, answer)?).await;
+        let mut replies = self.blank();
+        for (asked, replies) in self.tell(questions.clone()).await.into_iter().zip(&mut replies) {
+            let asked = &mut &*asked;
+            while !asked.is_empty() {
+                let slot: Slot = read(asked)?;
+                write(replies, answer(slot as usize, read(asked)?).ok_or(Malformed)?);
+            }
+        }
+        let replies = self.exchange(replies).await;
         let mut replies = Readers::new(&replies);
         questions.map(|(node, _)| replies.next(self.numbering.locate(node).0)).collect()
     }
 
     /// Takes an item to the home of each of some nodes. What comes here is pairs of a slot and an item.
     pub(super) async fn tell<T: Pod>(&self, news: impl Iterator<Item = (Node, T)>) -> Messages {
-        self.exchange(self.address(news)).await
-    }
-
-    /// The messages for that.
-    pub(super) fn address<T: Pod>(&self, news: impl Iterator<Item = (Node, T)>) -> Messages {
         let mut messages = self.blank();
-        for (node, item) in news {
-            let (home, slot) = self.numbering.locate(node);
-            write(&mut messages[home], slot);
-            write(&mut messages[home], item);
-        }
-        messages
+        news.for_each(|(node, item)| write(self.about(node, &mut messages), item));
+        self.exchange(messages).await
     }
-}
 
-/// What `answer` makes of the questions that have been [addressed](Link::address) to nodes here.
-pub(super) fn reply<Question: Pod, Reply: Pod>(
-    asked: Messages,
-    mut answer: impl FnMut(usize, Question) -> Option<Reply>,
-) -> Result<Messages, Malformed> {
-    let reply_to = |asked: Vec<u8>| {
-        let (mut replies, asked) = (Vec::new(), &mut &*asked);
-        while !asked.is_empty() {
-            let slot: Slot = read(asked)?;
-            write(&mut replies, answer(slot as usize, read(asked)?).ok_or(Malformed)?);
-        }
-        Ok(replies)
-    };
-    asked.into_iter().map(reply_to).collect()
+    /// Writes a node's slot into the message for its home, and returns that message.
+    #[inline]
+    pub(super) fn about<'a>(&self, node: Node, messages: &'a mut Messages) -> &'a mut Vec<u8> {
+        let (home, slot) = self.numbering.locate(node);
+        write(&mut messages[home], slot);
+        &mut messages[home]
+    }
 }
 
 /// One message for each worker, from its part of each section. The first is often by far the longest, so it stays where it
