@@ -112,6 +112,8 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         tidewater_node::allocator::purge_near_limit(host.runtime.clone(), limit)?;
     }
     #[cfg(target_os = "linux")]
+    crate::program_pages::unmap();
+    #[cfg(target_os = "linux")]
     crate::huge_pages::collapse_in_background(host.runtime.clone(), config.memory_limit)?;
     let worker = Worker::new(host, config);
     tracing::info!("{name} is listening on {}", server.address());
@@ -161,9 +163,10 @@ fn lanes(own: &settings::Worker) -> Result<Lanes> {
     if own.core.unwrap_or_default() == CoreKind::Paged {
         return Ok(Lanes::in_turn(1));
     }
+    let limit_bytes = own.memory_limit.as_ref().map(|limit| limit.as_u64());
     let threads = match own.threads {
         Some(threads) => threads,
-        None => Threads::share_of_cores(own.processes.map_or(1, |count| count.get().into()))?,
+        None => Threads::share_of_cores(own.processes.map_or(1, |count| count.get().into()), limit_bytes)?,
     };
     tracing::info!("it computes on {} lanes", threads.get());
     Ok(Lanes::new(threads.get(), Arc::new(Pool::new(threads.get(), stack_overflow::STACK_BYTES, guard_stack)?)))

@@ -8,6 +8,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, LANES_MAX};
 use tidewater_model::Time;
+use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use tidewater_records::TimeFormat;
 
 /// Where a node is reached: `host:port`.
@@ -109,9 +110,11 @@ impl FromStr for Name {
 pub struct Threads(usize);
 
 impl Threads {
-    /// An equal share, among so many workers, of the cores that this process may use.
-    pub fn share_of_cores(workers: usize) -> std::io::Result<Self> {
-        Ok(Self((std::thread::available_parallelism()?.get() / workers).clamp(1, LANES_MAX)))
+    /// An equal share, among so many workers, of the cores that this process may use. Each thread keeps a few MiB of
+    /// buffers, so there is at most one for each [`LIMIT_BYTES_MIN`] of a worker's limit.
+    pub fn share_of_cores(workers: usize, limit_bytes: Option<u64>) -> std::io::Result<Self> {
+        let affordable = limit_bytes.map_or(usize::MAX, |limit| (limit / LIMIT_BYTES_MIN) as usize);
+        Ok(Self((std::thread::available_parallelism()?.get() / workers).min(affordable).clamp(1, LANES_MAX)))
     }
 
     /// From 1 to [`LANES_MAX`].

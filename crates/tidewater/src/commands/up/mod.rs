@@ -267,7 +267,8 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
         .failure_timeout
         .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
     if worker.core.unwrap_or_default() == CoreKind::Lanes {
-        worker.threads.get_or_insert(Threads::share_of_cores(workers as usize)?);
+        let limit_bytes = worker.memory_limit.as_ref().map(|limit| limit.as_u64());
+        worker.threads.get_or_insert(Threads::share_of_cores(workers as usize, limit_bytes)?);
     }
     (worker.processes, worker.spare, worker.replica, worker.listen) = (None, None, None, None);
     Ok(())
