@@ -56,8 +56,12 @@ The example `plan`, on 2M subscribers. KaMinPar cuts 0.1518 in 11 parts and 0.25
 |---|---|---|---|---|
 | 11 | Before | 0.1424 | 1,301 | 85 |
 | | One exchange a turn | 0.138 to 0.141 | 425 to 465 | 86 to 88 |
+| | And the board | 0.1393 | 443 | 51 |
 | 100 | Before | 0.2686 | 2,576 | 102 |
 | | One exchange a turn | 0.2693 | 410 | 105 |
+| | And the board | 0.2690 | 433 | 89 |
+
+**The board** is a copy of all labels on each worker, for a level that has more arcs on a worker than nodes in all. A change then travels once to each worker, and not once for each arc. With it came edges that travel with their return, and requests in varints. In 4 parts the three took the bytes from 75 to 35. The figures of whole imports above are from before them.
 
 | Lost | Why |
 |---|---|

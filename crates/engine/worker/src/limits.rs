@@ -165,6 +165,8 @@ pub(crate) mod leader_pacing {
     pub(crate) const EFFORT_MIN: f32 = 0.1;
     /// With more, steps would be no fewer, for want of room at the destinations.
     pub(crate) const EFFORT_MAX: f32 = 8.0;
+    /// A step moves no more load than fits under every worker's limit at so many bytes a unit. Vertices of one edge take most.
+    pub(crate) const MOVED_LOAD_BYTES: u64 = 400;
     /// The first placement moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
     /// So moves alone call for one only when they stop, or have gone on for this long.
     pub(crate) const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);

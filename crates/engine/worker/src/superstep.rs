@@ -21,7 +21,7 @@ use tidewater_compute::shard::Checksums;
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::ensure_parity;
 use tidewater_host::race;
-use tidewater_placement::MigrationStep;
+use tidewater_placement::{MigrationStep, STEP_LOAD};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -33,6 +33,7 @@ use crate::WorkerState;
 use crate::checkpoint::{Checkpointer, Tails};
 use crate::kept_graph::KeptGraph;
 use crate::leader::{Leader, Placing, Purpose, SavedSequencer, SuperstepPlan};
+use crate::limits::leader_pacing::{EFFORT_MIN, MOVED_LOAD_BYTES};
 use crate::recovery::{Recovered, recover};
 use crate::report::{Reporter, loads_by_rank, summarise};
 use crate::timing::{Pace, PhaseTimer, SuperstepTimer};
@@ -341,6 +342,8 @@ impl<'a> Driver<'a> {
     /// Runs a migration step, unless it must wait, and tells the leader which.
     async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<(), EpochError> {
         let SuperstepPlan { load_allowance, effort, .. } = *plan;
+        let fitting = |room: u64| ((room / MOVED_LOAD_BYTES) as f32 / STEP_LOAD as f32).max(EFFORT_MIN);
+        let effort = summary.room_bytes(100).map_or(effort, |room| effort.min(fitting(room)));
         let placing = if self.core.is_compacting() {
             Placing::Compaction
         } else if load_allowance == 0 {
