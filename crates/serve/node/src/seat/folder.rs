@@ -36,8 +36,9 @@ use super::{POLL_INTERVAL, Seat};
 pub const SEATS: [&str; 3] = ["seat-0", "seat-1", "seat-2"];
 /// After so long the addresses are read again.
 const ADDRESSES_LIFE: Duration = Duration::from_millis(50);
-/// The hidden command that runs [`keep_seat`], and the variable that has its [`Keeper`].
+/// The hidden command that runs [`keep_seat`].
 pub const KEEPER_COMMAND: &str = "keep-seat";
+/// It has the [`Keeper`].
 const KEEPER_VARIABLE: &str = "TIDEWATER_KEEPER";
 
 /// The seats' folders, in their order.
