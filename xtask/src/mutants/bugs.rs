@@ -387,8 +387,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Nobody is asked for a trial of the processor",
         caught_in: "sick-worker",
-        file: "crates/serve/coordinator/src/failure_detector.rs",
-        find: "now < self.slow_until",
+        file: "crates/serve/coordinator/src/processor_trials.rs",
+        find: "now < self.wanted_until",
         replace: "false",
     },
     Bug {
