@@ -18,6 +18,7 @@ That keeps the settings as they were, mends a damaged or lost seat from the othe
 
 At first the host had all three seats in its own process. A lock outlives a freeze, so a frozen host stopped the cluster, which the releases had survived.
 Sharing the seats out among the coordinators would not mend that for one or two of them. So the host elects the leaders, and then hands two seats to child processes.
+With four writers on a busy machine, a host that froze for 3 s then stopped writes for at most 0.3 s in five trials. A frozen child stopped them for up to 2.1 s, but always after another seat had been frozen, which makes that one slower to stand.
 
 The first coordinator converts the folder. It leaves plain files in the place of the old logs' folders, so an old binary cannot start on them and fork the history.
 
