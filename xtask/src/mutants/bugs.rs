@@ -620,8 +620,8 @@ pub const BUGS: &[Bug] = &[
         name: "A replaced coordinator brings its list back",
         caught_in: "returning-coordinator",
         file: "crates/state/protocol/src/control/starts.rs",
-        find: "self.enrolled_witnesses.contains(&start.coordinator)",
-        replace: "self.enrolled_witnesses.is_empty()",
+        find: "self.enrolled_coordinators.contains(&start.coordinator)",
+        replace: "self.enrolled_coordinators.is_empty()",
     },
     Bug {
         name: "A replica gives up its own checkpoints when it borrows",

@@ -185,6 +185,10 @@ impl Log for MemoryLog {
         Ok(lock(&self.0).0.len() as Position)
     }
 
+    async fn proven_end(&self, _filler: Bytes) -> Result<Position, LogError> {
+        self.end_hint().await
+    }
+
     async fn check_appends(&self) -> Result<(), LogError> {
         Ok(())
     }

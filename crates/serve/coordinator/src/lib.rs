@@ -276,7 +276,7 @@ impl Coordinator {
         control.read(|state| settings::explain(state, &self.start));
         let is_replaced = control.read(|state| state.has_replaced(&self.start));
         // One that has served must go on confirming the logs while it waits. A newcomer that enrolled now would pass for a replaced one.
-        if !control.read(|state| state.enrolled_witnesses().contains(&self.config.address)) {
+        if !control.read(|state| state.enrolled_coordinators().contains(&self.config.address)) {
             recall::await_voters(control, &self.start).await;
         }
         let may_ask = !is_replaced && recall::could_vote(control, &self.start).await;
@@ -592,7 +592,7 @@ impl Coordinator {
                     .then_some(ControlRecord::WorkerStatuses { term: state.term(), worker_statuses })
             });
             let listed = self.state.listed_by_workers();
-            let adoption = listed.and_then(|listed| control.read(|state| state.adoption_of_witnesses(&listed)));
+            let adoption = listed.and_then(|listed| control.read(|state| state.adoption_of_coordinators(&listed)));
             let need = control.read(|state| state.due_need(self.state.need(state)?));
             for record in change.into_iter().chain(adoption).chain(need).filter(|_| self.is_active(control)) {
                 control.propose(&record).await?;

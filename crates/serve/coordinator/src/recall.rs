@@ -1,8 +1,8 @@
-//! Going back to the former witnesses when a change of them has been given up.
+//! Going back to the former coordinators when a change of them has been given up.
 //!
 //! A new coordinator's start changes the list. If that one is then switched off, the others have the settings that they
-//! always had, and ask for nothing. So a list is *abandoned* once no running witness has it in its own settings. A wrong
-//! decision here costs one more handover, and never an anchor.
+//! always had, and ask for nothing. So a list is *abandoned* once no running one of it has it in its own settings. A wrong
+//! decision here costs one more change, and never a write: the log's seats do not go by this list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -23,7 +23,7 @@ type List = BTreeSet<Address>;
 /// What has become of the logged list, as a coordinator with another sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Finding {
-    /// A witness that runs has it, or some third list.
+    /// One of it that runs has it, or some third list.
     Upheld,
     /// Too few answer to tell.
     Unknown,
@@ -37,8 +37,8 @@ enum Finding {
 fn judge(own: &List, logged: &List, answers: &BTreeMap<Address, List>) -> Finding {
     let agrees = |coordinator: &Address| answers.get(coordinator) == Some(own);
     let do_most_agree = |list: &List| list.iter().filter(|it| agrees(it)).count() * 2 > list.len();
-    let running = Vec::from_iter(logged.iter().filter(|witness| answers.contains_key(*witness)));
-    if !running.iter().all(|witness| agrees(witness)) {
+    let running = Vec::from_iter(logged.iter().filter(|it| answers.contains_key(*it)));
+    if !running.iter().all(|it| agrees(it)) {
         Finding::Upheld
     } else if (do_most_agree(logged) && own.difference(logged).all(agrees))
         || (!running.is_empty() && own.iter().all(agrees))
@@ -63,7 +63,7 @@ pub(crate) async fn keep_watching(
     let (mut upheld_at, mut attended_at) = (None, runtime.now());
     loop {
         // The record is void if anyone starts with new settings during the roll call.
-        let (logged, relisting) = control.read(|state| (List::from_iter(state.witnesses()), state.relisting(own)));
+        let (logged, relisting) = control.read(|state| (List::from_iter(state.coordinators()), state.relisting(own)));
         let finding = match logged != listed && listed.contains(&own.coordinator) {
             true => judge(&listed, &logged, &call_roll(control, &(&listed | &logged)).await),
             false => Finding::Upheld,
@@ -102,16 +102,16 @@ pub(crate) async fn await_voters(control: &Control, own: &Start) {
     }
 }
 
-/// Whether enough of a coordinator's list run to be the witnesses. To change to it before that would stop all writes.
+/// Whether enough of a coordinator's list run for it to be the cluster's. Gateways have their logs confirmed by those.
 pub(crate) async fn could_vote(control: &Control, own: &Start) -> bool {
-    let (listed, logged) = (own.listed(), List::from_iter(control.read(ControlState::witnesses)));
+    let (listed, logged) = (own.listed(), List::from_iter(control.read(ControlState::coordinators)));
     let is_due = control.read(|state| state.supervision().is_some() && state.due_start(own).is_some());
     if !is_due || listed == logged {
         return true;
     }
     let answers = call_roll(control, &(&listed | &logged)).await;
     let running = |list: &List| list.iter().filter(|it| answers.contains_key(*it)).count();
-    // New witnesses vote only once they have heard each other, or most of those that have the anchors.
+    // Either all of the new list run, or it keeps half of the logged one running.
     let can_catch_up = running(&listed) == listed.len() || running(&(&listed & &logged)) * 2 >= logged.len();
     let have_writes_stopped = running(&logged) * 2 < logged.len();
     running(&listed) * 2 >= listed.len() && (can_catch_up || have_writes_stopped)
@@ -134,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn a_list_is_given_up_only_if_no_running_witness_has_it_and_the_former_ones_are_there() {
+    fn a_list_is_given_up_only_if_no_running_coordinator_has_it_and_the_former_ones_are_there() {
         // The logged list, who runs with the former one, and who runs with the logged one.
         for (logged, former, changed, finding) in [
             ("abd", "abc", "", Finding::Abandoned),

@@ -115,7 +115,7 @@ pub(crate) fn explain(state: &ControlState, own: &Start) {
         tracing::warn!(
             "this coordinator has been replaced, so its settings count for nothing. The cluster's coordinators are {}: \
              stop this one, or list it in their settings",
-            state.witnesses().iter().format(", ")
+            state.coordinators().iter().format(", ")
         );
     }
 }

@@ -25,7 +25,7 @@ pub(crate) mod control_starts {
     pub(crate) const REMEMBERED_MAX: usize = 64;
 }
 
-pub(crate) mod control_witnesses {
+pub(crate) mod control_coordinators {
     /// Coordinators that have moved leave their addresses behind, so only the latest are kept.
     pub(crate) const ENROLLED_MAX: usize = 16;
 }

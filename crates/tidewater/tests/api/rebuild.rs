@@ -79,10 +79,17 @@ async fn logs_that_went_back_are_named_and_rebuilt_with_every_update_id_and_posi
     assert_eq!(edges(&cluster).await, expected, "an update is missing, or one that was sent again counts twice");
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 
-    // A second rebuild goes on from the new logs, and not from the first one's backup.
-    apply(&cluster, "d", &[insert(50, 51, 1, 70)]).await;
+    // The new logs are lost altogether. They must not be filled again from the first rebuild's backup.
+    await_anchor(&cluster, apply(&cluster, "d", &[insert(50, 51, 1, 70)]).await).await;
     let expected = edges(&cluster).await;
     cluster.crash();
+    for [own, _, new] in &seats {
+        copy(&own.with_file_name("log-rebuilt-1"), new);
+        fs::remove_dir_all(own.with_file_name("log-rebuilt-1")).unwrap();
+    }
+    let mut refused = cluster.attempt(&options);
+    assert!(!refused.wait().success() && refused.output().contains("`tidewater rebuild`"), "{}", refused.output());
+    seats.iter().for_each(|[own, _, new]| copy(new, &own.with_file_name("log-rebuilt-1")));
     // Only the checkpoint that came with that rebuild is left, and no seat has the records that came with it.
     let checkpoints = cluster.dir().join("data/store/checkpoints");
     let restored = checkpoints.join(format!("{}-0-{:016x}", after.value.cluster, 0));
@@ -146,6 +153,8 @@ async fn damage_to_the_control_log_stops_nothing_and_is_passed_by_a_rebuild_unle
     assert!(cluster.supervisor().stop().success());
     seats.iter().for_each(|[own, old, _]| copy(own, old));
     (0..3).for_each(damage);
+    let mut refused = cluster.attempt(&options);
+    assert!(!refused.wait().success() && refused.output().contains("damaged"), "{}", refused.output());
     assert!(rebuild(&cluster).unwrap_err().contains("of the control log; restore a backup"));
     copy(&seats[2][1], &seats[2][0]);
     rebuild(&cluster).unwrap();

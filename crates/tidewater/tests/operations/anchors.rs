@@ -12,6 +12,7 @@ use std::time::Instant;
 use reqwest::StatusCode;
 use tidewater_client::Wanted;
 use tidewater_harness::{PATIENCE, Process};
+use tidewater_model::Record;
 use tidewater_protocol::anchor::Anchors;
 use tidewater_storage::{StoreSpec, open_store};
 use tokio::runtime::Handle;
@@ -228,6 +229,36 @@ async fn the_last_write_outlives_a_seat_and_the_store_going_back_and_the_loss_of
 }
 
 #[tokio::test]
+async fn later_records_do_not_hide_a_lost_write_that_only_its_gateway_remembers() {
+    let cluster = ByHand::new();
+    symlink(cluster.path("log"), cluster.site.folder.path().join("log")).unwrap();
+    let [first, second, gateway, worker] = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 0).await;
+    let signal = |name: &str, node: &Process| {
+        assert!(Command::new("kill").args([name, &node.pid().to_string()]).status().unwrap().success());
+    };
+    signal("-STOP", &worker);
+    drop([first, second]);
+    let go_back = cluster.save(&["log", "store"]);
+    let coordinators = [0, 1].map(|number| cluster.coordinator(number));
+    let lost = cluster.must_flag(0, 100).await;
+    signal("-STOP", &gateway);
+    drop(coordinators);
+
+    go_back();
+    let _coordinators = [0, 1].map(|number| cluster.coordinator(number));
+    let (log, began) = (cluster.site.host().updates, Instant::now());
+    while !log.append(Record::Advance(0).encode()).await.is_ok_and(|position| position > lost) {
+        assert!(began.elapsed() < PATIENCE, "the lost write's place is never filled");
+    }
+    [&gateway, &worker].into_iter().for_each(|node| signal("-CONT", node));
+    cluster.await_health("the cluster has halted").await;
+    cluster.assert_refuses_writes(0).await;
+    let (status, body) = cluster.request(0, &format!("/v1/subscribers/100?min_cutoff={lost}&wait_ms=500"), None).await;
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{body}");
+}
+
+#[tokio::test]
 async fn a_gateway_that_is_left_with_the_old_logs_and_store_takes_no_write_after_a_move() {
     let mut cluster = ByHand::new();
     let [coordinator, _left_behind, worker] = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
@@ -256,7 +287,7 @@ async fn an_order_is_acknowledged_only_once_the_seats_have_it() {
     assert_eq!(order(1).await, StatusCode::OK);
     drop([first, second]);
     assert_eq!(order(2).await, StatusCode::SERVICE_UNAVAILABLE);
-    cluster.await_health("log").await;
+    cluster.await_health("log does not answer, or takes no writes").await;
 }
 
 #[tokio::test]

@@ -83,7 +83,7 @@ async fn rebuilt_logs_that_have_had_no_epoch_are_rebuilt_again() {
 
     fs::remove_dir_all(&logs[0]).and_then(|()| fs::rename(&logs[1], &logs[0])).unwrap();
     let coordinator = site.start(&["coordinator"]);
-    site.await_control(|state| !state.enrolled_witnesses().is_empty()).await;
+    site.await_control(|state| !state.enrolled_coordinators().is_empty()).await;
     drop(coordinator);
     succeed(&mut site.command(&["rebuild", "--into", &logs[2]]));
     let _nodes = start(&logs[2]);

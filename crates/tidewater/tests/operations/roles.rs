@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_client::{Client, Wanted};
 use tidewater_harness::{Folder, Node, PATIENCE, Ports, Process, await_page, wait_for};
-use tidewater_host::Log;
+use tidewater_host::{Host, Log};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_settings::Settings;
 
@@ -70,9 +70,13 @@ impl Site {
         Process::spawn(&mut self.command(arguments))
     }
 
-    /// It answers while a coordinator runs.
+    /// Its logs answer while a coordinator runs.
+    pub fn host(&self) -> Host {
+        tidewater_node::host(&Settings::default().over_file(Some(&self.file())).unwrap(), None).unwrap()
+    }
+
     pub fn control_log(&self) -> Arc<dyn Log> {
-        tidewater_node::host(&Settings::default().over_file(Some(&self.file())).unwrap(), None).unwrap().control
+        self.host().control
     }
 
     /// Waits until something is so at the end of the control log.
@@ -361,7 +365,7 @@ async fn a_new_list_of_coordinators_takes_effect_only_once_enough_of_it_run() {
     extend_and_check(&site.client(), 2).await;
 
     let _third = newcomer(2);
-    site.await_control(|state| state.witnesses().len() == 3).await;
+    site.await_control(|state| state.coordinators().len() == 3).await;
     extend_and_check(&site.client(), 3).await;
 }
 

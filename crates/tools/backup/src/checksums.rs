@@ -1,8 +1,7 @@
 //! The checksums of a backup's records, and whether those are the records that the cluster acknowledged.
 
 use tidewater_model::Position;
-use tidewater_protocol::anchor::LogRange;
-use tidewater_protocol::control::Vouched;
+use tidewater_protocol::control::Declaration;
 use tidewater_protocol::log_mismatch::Stretch;
 use tidewater_protocol::record_id::RecordId;
 
@@ -30,14 +29,9 @@ impl Checksums {
         Some(self.between(saved, position)?.into_iter().fold(Stretch::empty(saved, checksum), Stretch::and).checksum)
     }
 
-    /// A position up to which these records are not those that the cluster vouches for, if there is one.
-    pub fn contradiction(&self, Vouched { declared, witnessed }: Vouched) -> Option<Position> {
-        if self.running_at(declared.cutoff).is_some_and(|own| own != declared.log_checksum) {
-            return Some(declared.cutoff);
-        }
-        let records = self.between(witnessed.after, witnessed.until)?;
-        let own = records.into_iter().fold(LogRange::empty(witnessed.after), LogRange::and);
-        (own.sum != witnessed.sum).then_some(witnessed.until)
+    /// The declaration's cutoff, if the records up to there are not those that the cluster has served.
+    pub fn contradiction(&self, declared: Declaration) -> Option<Position> {
+        self.running_at(declared.cutoff).is_some_and(|own| own != declared.log_checksum).then_some(declared.cutoff)
     }
 
     fn between(&self, after: Position, until: Position) -> Option<Vec<RecordId>> {
@@ -49,8 +43,6 @@ impl Checksums {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::control::Declaration;
-
     use super::*;
 
     /// The records from position 11 on. A question mark is one that is left out.
@@ -61,17 +53,11 @@ mod tests {
     }
 
     #[test]
-    fn another_record_is_found_before_the_last_declaration_and_after_it() {
+    fn another_record_is_found_before_the_last_declaration() {
         let log_checksum = backup("ab").running_at(12).unwrap();
-        let last = [(13, b'c'), (14, b'd')].map(|(position, letter)| RecordId { position, checksum: letter.into() });
-        let vouched = Vouched {
-            declared: Declaration { cutoff: 12, log_checksum, ..Declaration::default() },
-            witnessed: last.into_iter().fold(LogRange::empty(12), LogRange::and),
-        };
-        for (letters, found) in
-            [("abcde", None), ("a", None), ("a?cd", None), ("xbcd", Some(12)), ("abxd", Some(14)), ("?bcx", Some(14))]
-        {
-            assert_eq!(backup(letters).contradiction(vouched), found, "{letters}");
+        let declared = Declaration { cutoff: 12, log_checksum, ..Declaration::default() };
+        for (letters, found) in [("abcde", None), ("a", None), ("a?cd", None), ("xbcd", Some(12)), ("axcd", Some(12))] {
+            assert_eq!(backup(letters).contradiction(declared), found, "{letters}");
         }
     }
 }

@@ -29,7 +29,7 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_past::SavedFile;
 use tidewater_protocol::control::{
-    BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules, Vouched,
+    BackupsBegun, Choices, Declaration, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules,
 };
 use tidewater_settings::{self as settings, Written};
 use tidewater_storage::StoreSpec;
@@ -85,7 +85,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     );
 
     let holding = take_hold(&client, accept_loss || up_to.is_some()).await?;
-    let answer @ HoldAnswer { held, vouched, past, .. } = &holding.answer;
+    let answer @ HoldAnswer { held, declared, past, .. } = &holding.answer;
     let (origin, mut held) = (client.with_patience(PATIENCE), held.clone());
     let first_record = async { Origin::log_after(&origin, 0, 1).await?.try_next().await };
     let lacks_beginning = async || first_record.await.is_err_and(|error| is_trimmed(&error));
@@ -94,7 +94,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let plan = Plan {
         id: holding.id,
         held: &held,
-        vouched: *vouched,
+        declared: *declared,
         choices: answer.choices,
         rules: &answer.rules,
         lost_writes: &answer.lost_writes,
@@ -129,8 +129,8 @@ async fn take_hold(client: &Client, may_lack_some: bool) -> Result<Holding<'_>> 
         }
         Err(error) if is_unconfirmed(&error) => bail!(
             "{error}. No backup was made, since it might lack acknowledged updates. Start the coordinators, or give another \
-             gateway as --url. If the logs have gone back, `tidewater rebuild` brings those updates back, and --accept-loss \
-             saves the rest without them"
+             gateway as --url. If the logs have gone back, `tidewater rebuild` brings those updates back from any newer \
+             copies of the seats, and --accept-loss saves the rest without them"
         ),
         holding => holding,
     }
@@ -143,8 +143,8 @@ pub struct Plan<'a> {
     pub id: u64,
     /// The checkpoints, settings and end of the log that the cluster keeps for it.
     pub held: &'a Held,
-    /// The checksums by which its records are known to be those that were acknowledged.
-    pub vouched: Vouched,
+    /// Has the checksum by which its records are known to be those that were served.
+    pub declared: Declaration,
     /// Which settings the operator chose.
     pub choices: Choices,
     /// The rules for alerts.
@@ -211,7 +211,7 @@ struct Draft<'a, O> {
 
 impl<O: Origin> Draft<'_, O> {
     async fn write(&mut self, plan: Plan<'_>, old: &[Manifest]) -> Result<Finished> {
-        let Plan { held, vouched, cutoff, accepts_loss, .. } = plan;
+        let Plan { held, declared, cutoff, accepts_loss, .. } = plan;
         let saved = self.copy_checkpoint(plan).await?;
         let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held.clone();
         skipped.retain(|position, _| *position <= cutoff);
@@ -258,7 +258,7 @@ impl<O: Origin> Draft<'_, O> {
         let manifest = Manifest { cluster, window, superstep, cutoff, saved, skipped, switched_off, run, objects };
 
         let checksums = self.archive.check(&manifest).await.context("what was written does not read back")?.checksums;
-        if let Some(position) = checksums.contradiction(vouched) {
+        if let Some(position) = checksums.contradiction(declared) {
             let what = format!("records up to position {position} are not all those that the cluster acknowledged");
             ensure!(
                 accepts_loss,

@@ -106,7 +106,7 @@ impl AnchorWatch {
         let host = control.host();
         while !self.known.with(|known| known.has_looked) {
             let others =
-                Vec::from_iter(control.read(ControlState::witnesses).into_iter().filter(|it| *it != self.address));
+                Vec::from_iter(control.read(ControlState::coordinators).into_iter().filter(|it| *it != self.address));
             let request = Compare { read: Some(control.last_record()), last_write: None };
             if ask_coordinators(host, &others, &request).await.is_ok() {
                 self.known.update(|known| known.has_looked = true);
@@ -153,7 +153,7 @@ impl AnchorWatch {
 
     /// Logs that this coordinator has served, after which the cluster's store is told from any other.
     async fn enrol(&self, control: &Control) -> Result<(), ControlError> {
-        if !control.read(|state| state.enrolled_witnesses().contains(&self.address)) {
+        if !control.read(|state| state.enrolled_coordinators().contains(&self.address)) {
             control.propose(&ControlRecord::Enrol(self.address.clone())).await?;
         }
         release_0_1::delete_notes(control).await;
@@ -171,7 +171,7 @@ impl AnchorWatch {
         let store = &*control.host().store;
         // A blank store, as when a share is not mounted, has no anchors either. It can come or go between two requests.
         let unseen = control.read(|state| {
-            let must_identify = !state.enrolled_witnesses().is_empty() && !self.known.with(|known| known.has_looked);
+            let must_identify = !state.enrolled_coordinators().is_empty() && !self.known.with(|known| known.has_looked);
             must_identify.then(|| Box::new(state.clone()))
         });
         let is_own_store = async || match &unseen {

@@ -20,7 +20,7 @@ pub(super) struct Notes(Option<Vec<String>>);
 
 impl Notes {
     pub(super) async fn list(control: &Control) -> Result<Self, StoreError> {
-        match control.read(|state| state.cluster().filter(|_| state.enrolled_witnesses().is_empty())) {
+        match control.read(|state| state.cluster().filter(|_| state.enrolled_coordinators().is_empty())) {
             Some(cluster) => Ok(Self(Some(list_keys(control, cluster).await?))),
             None => Ok(Self(None)),
         }

@@ -220,7 +220,7 @@ impl ClusterClock {
             self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.workers_wanted()));
         let active = self.control.read(|state| state.coordinator().cloned());
         let coordinators =
-            BTreeSet::from_iter(self.control.read(ControlState::witnesses).into_iter().chain(active.clone()));
+            BTreeSet::from_iter(self.control.read(ControlState::coordinators).into_iter().chain(active.clone()));
 
         // Spread over the ranks, those of one poll are unlikely to share a machine.
         let stride = workers.len().div_ceil(WORKERS_PER_POLL).max(1);

@@ -291,7 +291,7 @@ impl Prober {
     }
 
     async fn reaches_most_coordinators(&self) -> bool {
-        let coordinators = self.reader.control().read(ControlState::witnesses);
+        let coordinators = self.reader.control().read(ControlState::coordinators);
         let answers = ask_all(&self.host, &coordinators, &to_coordinator::Clock {}, PROBE_LIMIT).await;
         answers.iter().flatten().count() * 2 > coordinators.len()
     }

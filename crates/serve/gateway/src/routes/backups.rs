@@ -16,8 +16,7 @@ use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::Record;
 use tidewater_past::{case, snapshot};
-use tidewater_protocol::anchor::LogRange;
-use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
+use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 use tidewater_protocol::store::checkpoint_keys;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -84,7 +83,7 @@ pub async fn hold(
     let answer = HoldAnswer {
         held,
         disputed,
-        vouched: Vouched { declared, witnessed: LogRange::empty(confirmed) },
+        declared,
         backups_begun,
         choices,
         rules: control.read(|state| state.rules().clone()),

@@ -120,7 +120,7 @@ impl LogCheck {
 
 async fn keep_asking(control: &Control, known: &Watched<Known>) -> Result<(), ControlError> {
     let host = control.host();
-    control.until(|state| state.witnesses().first().map(drop)).await?;
+    control.until(|state| state.coordinators().first().map(drop)).await?;
     let mut last_heard = None;
     let mut read = if known.with(|known| known.is_own.is_some()) {
         host.runtime.sleep(INTERVAL).await;
@@ -133,7 +133,7 @@ async fn keep_asking(control: &Control, known: &Watched<Known>) -> Result<(), Co
         let request = Compare { read: Some(read), last_write: known.with(|known| known.last_write) };
         let outcome = match last_heard.take() {
             Some(address) if ask(host, &address, &request, PATIENCE).await == Some(Ok(())) => Ok(address),
-            _ => ask_coordinators(host, &control.read(ControlState::witnesses), &request).await,
+            _ => ask_coordinators(host, &control.read(ControlState::coordinators), &request).await,
         };
         last_heard = outcome.clone().ok();
         let verdict = outcome.map(drop);
@@ -184,7 +184,8 @@ pub async fn ask_coordinators(host: &Host, coordinators: &[Address], request: &C
 /// Waits until the coordinators refuse the control log for having gone back, which is normally never. Returns their words.
 pub async fn await_refusal(control: &Control) -> String {
     loop {
-        let (coordinators, request) = (control.read(ControlState::witnesses), Compare { read: None, last_write: None });
+        let (coordinators, request) =
+            (control.read(ControlState::coordinators), Compare { read: None, last_write: None });
         match ask_coordinators(control.host(), &coordinators, &request).await {
             Err(Doubt::WentBack(reason)) => return reason,
             _ => control.host().runtime.sleep(PATIENCE).await,

@@ -94,9 +94,9 @@ impl ControlState {
         self.completed.as_ref()
     }
 
-    /// The coordinators that have served as witnesses, latest last.
-    pub fn enrolled_witnesses(&self) -> &[Address] {
-        &self.enrolled_witnesses
+    /// The coordinators that have ever watched the anchors, latest last.
+    pub fn enrolled_coordinators(&self) -> &[Address] {
+        &self.enrolled_coordinators
     }
 
     /// The acknowledged writes that the update log has been found to lack.

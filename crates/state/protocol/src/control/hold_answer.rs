@@ -14,7 +14,6 @@ use super::replica::Declaration;
 use super::rules::StoredRules;
 use super::state::ControlState;
 use super::window_end::WindowEnd;
-use crate::anchor::LogRange;
 
 const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 3 };
 
@@ -24,15 +23,6 @@ pub const PAST_PREFIX: &str = "past/";
 /// The folder, among cases and snapshots, of an empty object with a random name. It outlasts them, and so tells a place
 /// from which they have been deleted from one that has been lost or is not mounted.
 pub const PAST_MARKS: &str = "identity";
-
-/// What the control log and the witnesses know of the update log's records. One broker may serve others.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Vouched {
-    /// Its checksum covers every record up to its cutoff.
-    pub declared: Declaration,
-    /// The records after about there, as a witness has read them.
-    pub witnessed: LogRange,
-}
 
 /// What operators have set, of that which the engine's own settings do not show.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,7 +54,8 @@ impl ControlState {
 pub struct HoldAnswer {
     pub held: Held,
     pub disputed: DisputedCheckpoints,
-    pub vouched: Vouched,
+    /// Its checksum covers every record up to its cutoff.
+    pub declared: Declaration,
     pub backups_begun: BackupsBegun,
     pub choices: Choices,
     pub rules: StoredRules,

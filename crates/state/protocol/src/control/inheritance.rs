@@ -42,7 +42,7 @@ impl Inheritance {
             // The nodes say these again.
             name: _,
             site: _,
-            enrolled_witnesses: _,
+            enrolled_coordinators: _,
             listed_by_workers: _,
             worker_statuses: _,
             need: _,

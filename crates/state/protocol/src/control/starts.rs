@@ -138,7 +138,7 @@ impl ControlState {
         }
         let Some((configuration, supervision)) = self.configured.clone().zip(self.supervision()) else {
             return ControlRecord::StaleStarts(
-                self.standbys_of_earlier_release(self.witnesses().into_iter().collect()),
+                self.standbys_of_earlier_release(self.coordinators().into_iter().collect()),
             );
         };
         let mut current = Start { coordinator: "".into(), configuration, supervision, site: self.site.clone() };
@@ -169,7 +169,7 @@ impl ControlState {
         }
     }
 
-    /// The record that makes a coordinator's list the witnesses' again.
+    /// The record that makes a coordinator's list the cluster's again.
     pub fn relisting(&self, start: &Start) -> ControlRecord {
         ControlRecord::Relist { revision: self.starts.revision + 1, start: Box::new(start.clone()) }
     }
@@ -182,10 +182,10 @@ impl ControlState {
             && start.site.as_ref().is_none_or(is_list_logged)
     }
 
-    /// Whether a coordinator has been taken off the witnesses' list, and its own settings would put it back.
+    /// Whether a coordinator has been taken off the cluster's list, and its own settings would put it back.
     pub fn has_replaced(&self, start: &Start) -> bool {
         let lists_it = |site: &Site| site.coordinator_addresses().any(|address| address == start.coordinator);
-        self.enrolled_witnesses.contains(&start.coordinator)
+        self.enrolled_coordinators.contains(&start.coordinator)
             && start.site.as_ref().is_some_and(lists_it)
             && self.site.as_ref().is_some_and(|site| !site.coordinators.is_empty() && !lists_it(site))
     }
@@ -202,7 +202,7 @@ impl ControlState {
         if !is_outdated {
             self.configure(self.programs_asked_by(&configuration), configuration);
             if site.is_some() {
-                self.change_witnesses(|state| state.site = site);
+                self.change_coordinators(|state| state.site = site);
             }
             self.starts.supervision = Some(supervision);
             self.starts.checksums.iter_mut().for_each(|(_, checksum)| *checksum &= !AWAITED);
@@ -233,11 +233,11 @@ impl ControlState {
     }
 
     /// Where not even stale starts are known, only the configurations tell. If another coordinator still has the inherited
-    /// configuration, a witness's first start is taken for an unchanged one.
+    /// configuration, a listed one's first start is taken for an unchanged one.
     fn is_outdated(&self, start: &Start) -> bool {
         self.configured.as_ref().is_some_and(|configured| self.starts.inherited == Some(checksum_of(configured)))
             && self.configured.as_ref() != Some(&start.configuration)
-            && self.witnesses().contains(&start.coordinator)
+            && self.coordinators().contains(&start.coordinator)
             && self.starts.checksums.iter().all(|(coordinator, _)| *coordinator != start.coordinator)
     }
 
@@ -245,7 +245,7 @@ impl ControlState {
         if revision == self.starts.revision + 1
             && let Some((own, logged)) = start.site.clone().zip(self.site.clone())
         {
-            self.change_witnesses(|state| state.site = Some(Site { coordinators: own.coordinators, ..logged }));
+            self.change_coordinators(|state| state.site = Some(Site { coordinators: own.coordinators, ..logged }));
             self.starts.remember(start.coordinator.clone(), start.checksum());
         }
     }
@@ -305,7 +305,7 @@ mod tests {
         }
         let relisting = state.relisting(&old);
         assert_eq!(log(&mut state, Some(relisting)), 2);
-        assert_eq!((BTreeSet::from_iter(state.witnesses()), state.due_start(&old).is_none()), (old.listed(), true));
+        assert_eq!((BTreeSet::from_iter(state.coordinators()), state.due_start(&old).is_none()), (old.listed(), true));
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::backups::{FinishedBackup, Hold, Restoration};
 use super::chunks::Chunks;
 use super::claims::Configuration;
 use super::completions::Completion;
+use super::coordinators::Handover;
 use super::cutoffs::Cutoffs;
 use super::history::{EpochEvent, PastAmendment, PastEpoch};
 use super::kept::Kept;
@@ -38,7 +39,6 @@ use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
 use super::window_end::{Dates, WindowEnd};
-use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
 use crate::control::{compression, version_14, version_15, version_16, version_17};
 use crate::epoch::{Epoch, Member};
@@ -142,7 +142,7 @@ pub enum ControlRecord {
     /// Has the next epoch, if it gets this number, number its supersteps from the present, by the rule of version 15. It is
     /// only read.
     Leap { epoch: u64, present: Superstep },
-    /// Most witnesses have anchored all that those from before the change of their list at this position had.
+    /// Ended an earlier release's change of the coordinators at this position. It is only read.
     HandedOver(Position),
     /// Begins the next term of a running epoch. The first record of a term wins.
     Amend(Box<Amendment>),
@@ -155,7 +155,7 @@ pub enum ControlRecord {
     BaseParts { epoch: u64, base: u64, parts: u64 },
     /// How much memory the active coordinator has heard that the graph needs.
     Need { term: u64, need: Need },
-    /// A change of the witnesses has been given up, so this start's list holds again, and none of its other settings.
+    /// A change of the coordinators has been given up, so this start's list holds again, and none of its other settings.
     Relist { revision: u64, start: Box<Start> },
     /// The programs of the automatic trial of this revision are served at once, since no replica can be their shadow.
     ServeUntried { revision: u64 },
@@ -276,11 +276,10 @@ pub struct ControlState {
     pub(super) completed: Option<Completion>,
     /// The last record that a gateway has noted as acknowledged.
     pub(super) acknowledged: Option<RecordId>,
-    /// The coordinators that have served as witnesses, latest last.
-    pub(super) enrolled_witnesses: Vec<Address>,
+    /// The coordinators that have ever watched the anchors, latest last.
+    pub(super) enrolled_coordinators: Vec<Address>,
     /// The coordinators that the workers list, where their own settings list none.
     pub(super) listed_by_workers: Vec<Address>,
-    /// The change of the witnesses' list that is under way.
     pub(super) handover: Option<Handover>,
     /// The acknowledged writes that the update log has been found to lack.
     pub(super) lost_writes: LostWrites,
@@ -499,7 +498,7 @@ impl ControlState {
             ControlRecord::Skip { position, accepts_loss, log_end } => self.skip(position, accepts_loss, log_end),
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
                 self.term = term;
-                self.change_witnesses(|state| state.coordinator = Some(coordinator));
+                self.change_coordinators(|state| state.coordinator = Some(coordinator));
             }
             ControlRecord::Orders(orders) if orders.revision == self.orders.revision + 1 => {
                 self.orders = orders;
@@ -535,16 +534,16 @@ impl ControlState {
             ControlRecord::Chunks(chunks) => self.chunks.raise(chunks),
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
             ControlRecord::Acknowledged(write) => self.acknowledged = self.acknowledged.max(Some(write)),
-            ControlRecord::Enrol(witness) => self.enrol(witness),
+            ControlRecord::Enrol(coordinator) => self.enrol(coordinator),
             ControlRecord::ListedByWorkers { term, coordinators } if term == self.term => {
-                self.change_witnesses(|state| state.listed_by_workers = coordinators);
+                self.change_coordinators(|state| state.listed_by_workers = coordinators);
             }
             ControlRecord::Leap { epoch, present } if epoch == self.epoch_number() + 1 => {
                 self.leap = Some(Leap { epoch, present });
             }
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
-            ControlRecord::Move(site) => self.change_witnesses(|state| state.site = Some(site)),
+            ControlRecord::Move(site) => self.change_coordinators(|state| state.site = Some(site)),
             ControlRecord::HandedOver(position) => _ = self.handover.take_if(|it| it.position == position),
             ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
             ControlRecord::LeapHold { cutoff, leap } => {

@@ -197,7 +197,7 @@ impl From<ControlState> for super::state::ControlState {
             declared: old.declared,
             completed: old.completed.map(Into::into),
             acknowledged: old.waiting_writes.0.last().copied(),
-            enrolled_witnesses: Vec::new(),
+            enrolled_coordinators: Vec::new(),
             listed_by_workers: Vec::new(),
             handover: None,
             leap: None,

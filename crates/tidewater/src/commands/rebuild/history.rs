@@ -18,7 +18,7 @@ use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, Log, LogError, LogName, PerLog, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{BackupsBegun, ControlState, CopiedLog, Held, Inheritance, Vouched};
+use tidewater_protocol::control::{BackupsBegun, ControlState, CopiedLog, Held, Inheritance};
 use tidewater_protocol::store::Voters;
 use tidewater_storage::CompressedLog;
 
@@ -105,7 +105,7 @@ impl History {
         Ok(Plan {
             id: getrandom::u64()?,
             held: &self.held,
-            vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
+            declared: self.state.declared(),
             choices: self.state.choices(),
             rules: self.state.rules(),
             lost_writes: &self.lost_writes,

@@ -79,7 +79,7 @@ pub(crate) async fn returning_coordinator(load: &Load) -> Verdict {
     load.during(cluster.world.sleep(A_WHILE * rng.u32(1..4))).await;
     cluster.crash(lost);
     let listed = Vec::from_iter(cluster.coordinators().into_iter().map(|node| address(node, 0)));
-    let logged = cluster.control().witnesses();
+    let logged = cluster.control().coordinators();
     require!("settings", logged == listed, "the coordinators are {logged:?}");
     require!("settings", cluster.world.observer.take_warnings("has been replaced") > 0, "nobody was told");
     recovery(load).await
@@ -100,7 +100,7 @@ pub(crate) async fn abandoned_coordinator(load: &Load) -> Verdict {
         cluster.swap_roles(third, newcomer);
     }
     cluster.remove(newcomer);
-    let is_changed = |it: &ControlState| it.witnesses() != before.witnesses();
+    let is_changed = |it: &ControlState| it.coordinators() != before.coordinators();
     load.during(until(cluster, "progress", "the list changed", is_changed)).await?;
     load.during(cluster.world.sleep(A_WHILE * 3)).await;
     require!("settings", is_changed(&cluster.control()), "the list went back while the new coordinator ran");
@@ -108,7 +108,7 @@ pub(crate) async fn abandoned_coordinator(load: &Load) -> Verdict {
     cluster.crash(newcomer);
     let restarted = [vec![], vec![third], cluster.nodes_where(|_| true)][rng.usize(..3)].clone();
     Fault::Crash(restarted, Disk::Intact).during(cluster, async {}).await;
-    let is_back = |it: &ControlState| it.witnesses() == before.witnesses();
+    let is_back = |it: &ControlState| it.coordinators() == before.coordinators();
     load.during(until(cluster, "settings", "the former list came back", is_back)).await?;
     cluster.world.observer.take_warnings("has been replaced");
     Fault::Crash(vec![cluster.coordinators()[0]], Disk::Intact).during(cluster, progress(load, GATEWAYS[0])).await?;

@@ -1,4 +1,4 @@
-//! Which coordinators are the witnesses of the logs.
+//! Which coordinators the cluster has.
 
 use std::collections::BTreeSet;
 
@@ -7,12 +7,13 @@ use tidewater_host::Address;
 use tidewater_model::Position;
 
 use super::state::{ControlRecord, ControlState};
-use crate::limits::control_witnesses::ENROLLED_MAX;
+use crate::limits::control_coordinators::ENROLLED_MAX;
 use crate::site::Site;
 
-/// A change of the witnesses' list, until the new ones have anchored all that the former ones had.
+/// An earlier release's change of the list, while its witnesses handed their anchors over. Nothing waits for it now, and
+/// it is kept only because snapshots have it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Handover {
+pub(super) struct Handover {
     /// The record that last changed the list.
     pub position: Position,
     /// Each list that has been in force since the last handover ended.
@@ -20,14 +21,9 @@ pub struct Handover {
 }
 
 impl ControlState {
-    /// The change of the witnesses' list that is under way.
-    pub fn handover(&self) -> Option<&Handover> {
-        self.handover.as_ref()
-    }
-
-    /// Makes a change, which begins a handover if it gives other witnesses.
-    pub(super) fn change_witnesses(&mut self, change: impl FnOnce(&mut Self)) {
-        let sorted = |state: &Self| Vec::from_iter(BTreeSet::from_iter(state.witnesses()));
+    /// Makes a change, and forgets the starts of those that it takes off the list.
+    pub(super) fn change_coordinators(&mut self, change: impl FnOnce(&mut Self)) {
+        let sorted = |state: &Self| Vec::from_iter(BTreeSet::from_iter(state.coordinators()));
         let former = sorted(self);
         change(self);
         let present = sorted(self);
@@ -43,14 +39,14 @@ impl ControlState {
 
     /// The coordinators in the settings that were last asked for. If those list none, the ones in the workers'
     /// settings, and until a worker has been heard, the active one.
-    pub fn witnesses(&self) -> Vec<Address> {
+    pub fn coordinators(&self) -> Vec<Address> {
         let lists =
             [self.listed_by_coordinator(), self.listed_by_workers.clone(), Vec::from_iter(self.coordinator.clone())];
         lists.into_iter().find(|list| !list.is_empty()).unwrap_or_default()
     }
 
-    /// The record that makes the coordinators in a worker's settings the witnesses, if one is needed.
-    pub fn adoption_of_witnesses(&self, listed: &[Address]) -> Option<ControlRecord> {
+    /// The record that makes the coordinators in a worker's settings the cluster's, if one is needed.
+    pub fn adoption_of_coordinators(&self, listed: &[Address]) -> Option<ControlRecord> {
         let is_needed = self.listed_by_coordinator().is_empty() && self.listed_by_workers != listed;
         is_needed.then(|| ControlRecord::ListedByWorkers { term: self.term, coordinators: listed.to_vec() })
     }
@@ -59,9 +55,9 @@ impl ControlState {
         self.site.iter().flat_map(Site::coordinator_addresses).collect()
     }
 
-    pub(super) fn enrol(&mut self, witness: Address) {
-        self.enrolled_witnesses.retain(|other| *other != witness);
-        self.enrolled_witnesses.push(witness);
-        self.enrolled_witnesses.drain(..self.enrolled_witnesses.len().saturating_sub(ENROLLED_MAX));
+    pub(super) fn enrol(&mut self, coordinator: Address) {
+        self.enrolled_coordinators.retain(|other| *other != coordinator);
+        self.enrolled_coordinators.push(coordinator);
+        self.enrolled_coordinators.drain(..self.enrolled_coordinators.len().saturating_sub(ENROLLED_MAX));
     }
 }
