@@ -18,9 +18,10 @@ use tidewater_model::hash::checksum;
 
 const NOTE: Format = Format { name: "voter's note", tag: *b"TWvn", version: 1 };
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const MOUNTS: &str = "/proc/self/ns/mnt";
 
-/// The boot and the folder that a note is of, and the note.
-type Contents<'a> = (&'a str, &'a [u8], &'a [u8]);
+/// The boot and the folder that a note is of, the note, and the mount namespace in which it was written.
+type Contents<'a> = (&'a str, &'a [u8], &'a [u8], u64);
 
 pub(super) struct Notes {
     folder: PathBuf,
@@ -33,6 +34,8 @@ struct Place {
     path: PathBuf,
     /// Where `/dev/shm` is no more than a folder, it outlasts a restart, and may then have lost its last writes.
     boot: String,
+    /// A process in another namespace, such as a container's, may share the notes and see other folders.
+    mounts: u64,
 }
 
 impl Notes {
@@ -46,14 +49,14 @@ impl Notes {
 
     pub(super) fn get(&self, name: &str) -> Option<Bytes> {
         let place = self.place.as_ref()?;
-        look(&self.path(place, name), |(boot, folder, note)| {
+        look(&self.path(place, name), |(boot, folder, note, _)| {
             (boot == place.boot && folder == self.folder.as_os_str().as_bytes()).then(|| Bytes::copy_from_slice(note))
         })?
     }
 
     pub(super) fn set(&self, name: &str, note: &[u8]) {
         let Some(place) = &self.place else { return };
-        let encoded = NOTE.encode::<Contents>(&(&place.boot, self.folder.as_os_str().as_bytes(), note));
+        let encoded = NOTE.encode::<Contents>(&(&place.boot, self.folder.as_os_str().as_bytes(), note, place.mounts));
         let framed = [&(encoded.len() as u32).to_le_bytes(), &encoded[..]].concat();
         let mut open = self.open.lock();
         if !open.contains_key(name) {
@@ -82,14 +85,15 @@ impl Place {
         if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
             return Err(io::Error::other(format!("{} is not this user's alone", path.display())));
         }
-        Ok(Self { path, boot })
+        Ok(Self { path, boot, mounts: fs::metadata(MOUNTS).map_or(0, |namespace| namespace.ino()) })
     }
 
     /// Frees the memory that the notes of deleted folders take.
     fn sweep(&self) {
         for path in fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path()) {
-            let is_gone =
-                |(_, folder, _): Contents| Path::new(OsStr::from_bytes(folder)).try_exists().is_ok_and(|it| !it);
+            let is_gone = |(_, folder, _, mounts): Contents| {
+                mounts == self.mounts && Path::new(OsStr::from_bytes(folder)).try_exists().is_ok_and(|it| !it)
+            };
             if look(&path, is_gone) == Some(true) {
                 drop(fs::remove_file(path));
             }
@@ -103,4 +107,21 @@ fn look<T>(path: &Path, look: impl FnOnce(Contents) -> T) -> Option<T> {
     let (length, rest) = framed.split_first_chunk()?;
     let payload = NOTE.open(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()?;
     postcard::from_bytes(&payload).ok().map(look)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_note_of_a_folder_that_cannot_be_seen_is_swept_only_in_its_own_mount_namespace() {
+        let top = tempfile::tempdir().unwrap();
+        let place = |mounts| Place { path: top.path().into(), boot: "boot".into(), mounts };
+        let notes = Notes { folder: top.path().join("unseen"), place: Some(place(1)), open: Mutex::default() };
+        notes.set("updates", b"sure");
+        place(2).sweep();
+        assert_eq!(notes.get("updates"), Some("sure".into()));
+        place(1).sweep();
+        assert_eq!(notes.get("updates"), None);
+    }
 }

@@ -7,6 +7,7 @@ use tidewater_cluster::control::Control;
 use tidewater_host::{Log, LogError, LogName, PerLog};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::log_fault::trial;
 
 use super::comparison::Found;
 use crate::limits::anchors::{BYTES_MAX, READ_LIMIT, RECORDS_MAX, RECORDS_MIN};
@@ -15,11 +16,14 @@ use crate::limits::anchors::{BYTES_MAX, READ_LIMIT, RECORDS_MAX, RECORDS_MIN};
 pub(super) struct Storer {
     /// How many records the next anchor covers. Every coordinator reads them, so of large ones it takes fewer.
     records: PerLog<Position>,
+    /// What had been served when it began. The control log has the checksum of those updates, and only workers can tell
+    /// whether the log still has them. An anchor of changed ones would shut the right log out.
+    inherited: Option<Position>,
 }
 
 impl Default for Storer {
     fn default() -> Self {
-        Self { records: PerLog::from_fn(|_| RECORDS_MAX) }
+        Self { records: PerLog::from_fn(|_| RECORDS_MAX), inherited: None }
     }
 }
 
@@ -28,19 +32,21 @@ impl Storer {
     /// to the next time.
     pub(super) async fn store(&mut self, control: &Control, found: &Found, mut stored: Vec<Anchors>) {
         let host = control.host();
-        let (mut anchors, control_end, restored) = control.read(|state| {
+        let (mut anchors, control_end, first_update) = control.read(|state| {
             stored.retain(|it| it.is_of_cluster(state));
             let losses_accepted = state.lost_writes().accepted_count();
             let anchors = Anchors { cluster: state.cluster(), losses_accepted, ranges: PerLog::default() };
-            (anchors, state.position(), state.restored_cutoff())
+            // Updates that came with a backup are in the store.
+            let first = state.restored_cutoff().max(*self.inherited.get_or_insert(state.declared().cutoff));
+            (anchors, state.position(), first)
         });
-        let Ok(update_end) = host.updates.end_hint().await else { return };
+        // On a deposed leader's word, the newest writes would go without an anchor.
+        let Ok(update_end) = host.updates.proven_end(trial(LogName::Updates)).await else { return };
         let ends = PerLog { updates: update_end, control: control_end };
         for log in LogName::BOTH {
             let binding = stored.iter().filter(|it| it.losses_accepted >= anchors.losses_accepted);
             let furthest = binding.map(|it| it.ranges[log]).max().filter(|range| range.until >= ends[log]);
-            // Earlier updates came with a backup, and are in the store.
-            let first = if log == LogName::Updates { restored } else { 0 };
+            let first = if log == LogName::Updates { first_update } else { 0 };
             let reading = self.last_records(found, &**log.of(host), log, first, ends[log]);
             anchors.ranges[log] = match furthest {
                 Some(range) => range,

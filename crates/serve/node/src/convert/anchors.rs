@@ -23,8 +23,8 @@ pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes], n
     ensure!(!of_disks.iter().chain(&stored).any(is_foreign), "they are blank, and this cluster has been used");
     ensure!(state.replaced_at().is_none(), "a rebuild has replaced them");
 
-    let has_run = state.newest_epoch().is_some() && !state.enrolled_witnesses().is_empty();
-    let (heard, listed) = (of_disks.iter().filter(|it| it.is_of_cluster(&state)).count(), state.witnesses().len());
+    let has_run = state.newest_epoch().is_some() && !state.enrolled_coordinators().is_empty();
+    let (heard, listed) = (of_disks.iter().filter(|it| it.is_of_cluster(&state)).count(), state.coordinators().len());
     ensure!(
         !needs_most || !has_run || heard >= listed.div_ceil(2),
         "they had {listed} witnesses, and only {heard} of these coordinators' folders can tell how far they had come"

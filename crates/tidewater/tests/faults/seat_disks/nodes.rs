@@ -9,6 +9,7 @@ use std::process::Command;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_harness::{Ports, Process, wait_for};
+use tidewater_settings::{Settings, Written};
 
 use crate::BINARY;
 use crate::fixture::{agent, get};
@@ -88,13 +89,20 @@ impl Nodes {
         wait_for(words, || self.running[name].output().contains(words).then_some(()));
     }
 
-    /// Waits until a seat has the log's first segment again, and counts.
+    /// Waits until a seat has each log's first segment again, and counts. A gateway's status may be from before the loss.
     pub fn await_copy(&self, name: &str) {
-        let first = self.path(name).join(format!("log/updates-{:020}.segment", 1));
-        wait_for("the seat to copy the log", || {
-            let status = get(&self.url("v1/status?min_superstep=0")).ok().filter(|_| first.exists())?;
-            status["log"]["seats"].as_array()?.iter().all(|seat| seat["state"] == "at_work").then_some(())
-        });
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let mut settings = Settings::default().over_file(Some(&self.path("tidewater.toml"))).unwrap();
+        settings.cluster.store = Some(Written::of(self.path("store").display()).unwrap());
+        let host = runtime.block_on(async { tidewater_node::host(&settings, None) }).unwrap();
+        for (log, word) in [(host.updates, "updates"), (host.control, "control")] {
+            let first = self.path(name).join(format!("log/{word}-{:020}.segment", 1));
+            wait_for("the seat to copy the log", || {
+                let seats = first.exists().then(|| runtime.block_on(log.seats()))??;
+                let has_leader = seats.iter().any(|seat| seat.leads);
+                (has_leader && seats.iter().all(|seat| seat.is_confirmed && seat.problem.is_none())).then_some(())
+            });
+        }
     }
 
     /// Waits until one more call has been acknowledged, and gives its position.

@@ -80,11 +80,16 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
         _ => {
             // The new epoch cannot end its recovery while one of its workers does not compute.
             let is_recovering = |health: &Health| matches!(health, Health::Recovering { .. }) && health.is_ready();
+            // Only the loss of every worker is sure to be beyond repair.
+            let repairs = cluster.setup.lock().repairs;
+            if repairs {
+                Fault::Crash(workers.clone(), Disk::Intact).during(cluster, async {}).await;
+            }
             let recovering = async {
-                // No repair makes up for all of the others.
-                let count = if cluster.setup.lock().repairs { workers.len() } else { 1 };
-                let others = workers.iter().copied().filter(|node| !victim.contains(node)).take(count).collect();
-                Fault::Crash(others, Disk::Intact).during(cluster, async {}).await;
+                if !repairs {
+                    let other = workers.iter().copied().filter(|node| !victim.contains(node)).take(1).collect();
+                    Fault::Crash(other, Disk::Intact).during(cluster, async {}).await;
+                }
                 cluster.next_epoch().await;
                 Fault::Freeze(COORDINATORS.into()).during(cluster, expect([&is_recovering, &is_recovering])).await
             };
