@@ -41,7 +41,14 @@ impl Storer {
             (anchors, state.position(), first)
         });
         // On a deposed leader's word, the newest writes would go without an anchor.
-        let Ok(update_end) = host.updates.proven_end(trial(LogName::Updates)).await else { return };
+        let Ok(mut update_end) = host.updates.proven_end(trial(LogName::Updates)).await else { return };
+        // The halt may be for a wrong log. A trial that went into that must not shut the right one out.
+        if control.read(|state| state.halt_in_force().is_some()) {
+            let anchored = stored.iter().filter(|it| it.losses_accepted >= anchors.losses_accepted);
+            let known = anchored.map(|it| it.ranges.updates.until).fold(first_update, Position::max);
+            let reading = host.runtime.within(READ_LIMIT, last_write(&*host.updates, known, update_end));
+            update_end = reading.await.and_then(Result::ok).unwrap_or(update_end);
+        }
         let ends = PerLog { updates: update_end, control: control_end };
         for log in LogName::BOTH {
             let binding = stored.iter().filter(|it| it.losses_accepted >= anchors.losses_accepted);
@@ -91,6 +98,18 @@ impl Storer {
             }
         }
     }
+}
+
+/// The position of the newest record up to `end` that is no trial, or `known` if none of the last ones after that is.
+async fn last_write(log: &dyn Log, known: Position, end: Position) -> Result<Position, LogError> {
+    let (mut last, after) = (known.min(end), known.max(end.saturating_sub(RECORDS_MAX)));
+    let mut reader = log.read_after(after);
+    for position in after + 1..=end {
+        if reader.next().await?.payload != trial(LogName::Updates) {
+            last = position;
+        }
+    }
+    Ok(last)
 }
 
 /// Whether `newer` makes `older` needless, given that the logs contain both. Of two that reach as far, just one does.
