@@ -155,6 +155,9 @@ async fn damage_to_the_control_log_stops_nothing_and_is_passed_by_a_rebuild_unle
     (0..3).for_each(damage);
     let mut refused = cluster.attempt(&options);
     assert!(!refused.wait().success() && refused.output().contains("damaged"), "{}", refused.output());
+    // That start has added records, which the sound copy lacks.
+    seats.iter().for_each(|[own, old, _]| copy(old, own));
+    (0..3).for_each(damage);
     assert!(rebuild(&cluster).unwrap_err().contains("of the control log; restore a backup"));
     copy(&seats[2][1], &seats[2][0]);
     rebuild(&cluster).unwrap();

@@ -40,3 +40,15 @@ pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -
         Err(error) => Err(error.into()),
     }
 }
+
+/// Refuses a read that must include a write which is known to be lost. A superstep may have passed its position before that
+/// was known.
+pub fn ensure_none_lost(cluster: &Cluster, wanted: Wanted) -> Result<(), Refusal> {
+    let lost = cluster.connected().and_then(|reader| {
+        reader.control().read(|state| {
+            let is_wanted = state.lost_writes().open().any(|write| write.position <= wanted.min_cutoff);
+            state.lost_writes().halt().filter(|_| is_wanted).map(|halt| halt.reason.clone())
+        })
+    });
+    lost.map_or(Ok(()), |reason| Err(Refusal::unavailable(format!("the cluster has halted: {reason}"))))
+}

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tidewater_api::Wanted;
 
 use crate::cluster::Cluster;
-use crate::cluster::named_writes::{ensure_logged, named_write};
+use crate::cluster::named_writes::{ensure_logged, ensure_none_lost, named_write};
 use crate::http::Query;
 use crate::limits::{FLOOR_WAIT_MIN, WAIT_MAX};
 use crate::refusal::Refusal;
@@ -77,6 +77,8 @@ where
         let mut asked = Self::new(FromRef::from_ref(state), wanted, min_superstep.is_some())?;
         if let Some(write) = named_write(&parts.headers)? {
             asked.wanted = Box::pin(ensure_logged(&asked.cluster, write, wanted)).await?;
+        } else {
+            ensure_none_lost(&asked.cluster, wanted)?;
         }
         Ok(asked)
     }
