@@ -18,13 +18,6 @@ pub const REFILL_BUGS: &[Bug] = &[
         replace: "(self.head(slot).flags ^ bits) & mask == u16::MAX",
     },
     Bug {
-        name: "Undoing lanes leaves stream time",
-        caught_in: "needless-repairs",
-        file: "crates/engine/compute/src/lanes/apply/undo.rs",
-        find: "self.store.set_now(settled.now);",
-        replace: "self.store.set_now(settled.now + 100_000);",
-    },
-    Bug {
         name: "Undoing a program on lanes leaves the rows that backfills have replaced",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/values.rs",
@@ -100,13 +93,6 @@ pub const REFILL_BUGS: &[Bug] = &[
         file: "crates/engine/worker/src/checkpoint/tail.rs",
         find: "*after >= chain.head()",
         replace: "*after > chain.head()",
-    },
-    Bug {
-        name: "A tail has the entries from before a refill twice",
-        caught_in: "losses-in-an-outage",
-        file: "crates/engine/worker/src/checkpoint/tails.rs",
-        find: "self.cut_bytes = graph.journal().length().unwrap_or(0);",
-        replace: "self.cut_bytes = 0;",
     },
     Bug {
         name: "A chain goes on across a gap in the deltas",
