@@ -22,6 +22,9 @@ pub(crate) mod exchange {
     pub(crate) const RESENDS_MAX: usize = 3;
     /// Passing on an outbox of this size takes the leader about as long as a frame or two.
     pub(crate) const SHORTCUT_BYTES_MAX: usize = 64 << 10;
+    /// An exchange in which some outbox is larger has passed the leader in vain. So many more then go directly, which is a
+    /// few supersteps.
+    pub(crate) const EXCHANGES_WITHOUT_SHORTCUT: u32 = 50;
     /// An exchange in bulk has instalments so many times as large, since only its first can travel beside other work.
     pub(crate) const BULK_INSTALMENTS: usize = 8;
 }

@@ -39,8 +39,8 @@ pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
 use self::messages::{Message, edit_each};
 use self::routes::{RelayChoice, Routes};
 use crate::limits::exchange::{
-    BULK_INSTALMENTS, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX,
-    UNANSWERED_PROBES_MAX,
+    BULK_INSTALMENTS, EXCHANGES_WITHOUT_SHORTCUT, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX,
+    SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
 };
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.
@@ -83,6 +83,7 @@ pub struct Peers {
     mailbox: Arc<Mailbox>,
     hop: Hop,
     has_told_leader: bool,
+    exchanges_without_shortcut: u32,
     lateness: Lateness,
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
@@ -104,6 +105,7 @@ impl Peers {
             mailbox: Arc::clone(mailbox),
             hop: Hop { epoch: epoch.number, term: epoch.term.number, number: 0 },
             has_told_leader: false,
+            exchanges_without_shortcut: 0,
             lateness: Lateness::default(),
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
@@ -223,7 +225,9 @@ impl Peers {
     ///
     /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
     pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let first = self.routes.shortcut.clone().map(|legs| (legs, First::Shortcut));
+        let shortcut = self.routes.shortcut.clone().filter(|_| self.exchanges_without_shortcut == 0);
+        self.exchanges_without_shortcut = self.exchanges_without_shortcut.saturating_sub(1);
+        let first = shortcut.map(|legs| (legs, First::Shortcut));
         self.exchange_over(Way { first, ..Way::over(&self.routes.ordinary) }, outbox).await
     }
 
@@ -269,6 +273,7 @@ impl Peers {
         self.has_told_leader = false;
         loop {
             self.memory.check()?;
+            let is_shortcut = matches!(way.first, Some((_, First::Shortcut)));
             let (legs, mut frame) = match way.first.take() {
                 Some((legs, First::Shortcut)) => {
                     (legs, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max)))
@@ -292,6 +297,9 @@ impl Peers {
             if is_last {
                 self.note_sending(began, waited_before);
                 return Ok(Inbox::new(received.messages, received.sums));
+            }
+            if is_shortcut {
+                self.exchanges_without_shortcut = EXCHANGES_WITHOUT_SHORTCUT;
             }
         }
     }
@@ -499,6 +507,23 @@ mod tests {
             Ok(peers.bytes_sent(Traffic::Updates))
         });
         assert_eq!(outcome.unwrap()[..4], [70, 10, 2 * SHORTCUT_BYTES_MAX as u64, 10]);
+    }
+
+    #[test]
+    fn after_a_large_outbox_the_leader_is_not_tried_for_a_while() {
+        let legs = in_memory(8, Settings::default(), async |mut peers| {
+            let mut legs = Vec::new();
+            for number in 0..EXCHANGES_WITHOUT_SHORTCUT + 3 {
+                let (mut buffers, before) = (SendBuffers::default(), peers.hop.number);
+                buffers.to(1).resize(if (number, peers.rank()) == (1, 2) { 2 * SHORTCUT_BYTES_MAX } else { 1 }, 7);
+                let inbox = peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
+                assert_eq!(inbox.messages(Channel::Updates).count(), if peers.rank() == 1 { 8 } else { 0 });
+                legs.push(peers.hop.number - before);
+            }
+            Ok(legs)
+        });
+        let expected = [&[2, 3][..], &[1; EXCHANGES_WITHOUT_SHORTCUT as usize], &[2]].concat();
+        assert_eq!(legs.unwrap(), vec![expected; 8]);
     }
 
     #[test]
