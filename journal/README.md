@@ -10,6 +10,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | | |
 |---|---|
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
+| [first-seconds](first-seconds.md) | Why supersteps were slow while a base was written, and what a cold huge page costs |
 | [superstep-chain](superstep-chain.md) | The waits between a cutoff and a read, and overlapping them with the next superstep |
 | [superstep-size](superstep-size.md) | Supersteps 20 ms apart under a stream, portions of a backlog, and the leader's serial work |
 | [lanes-threads](lanes-threads.md) | Two cores behind one trait, and the pool of threads that runs a worker's lanes |
@@ -89,6 +90,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [changes-that-went-unnoticed](changes-that-went-unnoticed.md) | Renamed fields, changed units, rolling exports, other zones and cut seconds |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
+| [relays](relays.md) | Who comes last to an exchange, choosing relays by that, reports as differences, and why migration saves few bytes |
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |
 | [cost-of-requests](cost-of-requests.md) | Where every role's CPU goes, shared votes, and why resting between appends lost |
 | [shared-memory-frames](shared-memory-frames.md) | Rings within a machine, one wake-up for each hop, and why threads lost |

@@ -70,3 +70,19 @@ The last worker to reach a barrier wrote a frame and made a system call for each
 
 - **Showing a superstep before `Complete` is logged** would save an append at no cost in CPU. But [a read with no floor](bugs/superstep-goes-back-across-gateways.md) could not then tell what a lost leader had shown.
 - **A longer cadence with the overlap,** to give some of the CPU back.
+
+## Half exchanges
+
+Only the leader needs to know at once that all have staged a superstep. The others must know it before they next change their graphs, since they can undo only one superstep. So the barrier after staging is now a report to the leader,
+and whatever the leader sends next is its other half: the next wave, or the word that the superstep is complete. If a migration step is due, an empty answer comes first. That is one barrier less in every superstep, and two without the overlap.
+
+**Replicas overlap too.** They did not, because the control log tells gateways only of the replica that is ahead, and the others' leaders showed a superstep only at the next commit. A leader now shows it from the task that reads its completion back.
+A meeting keeps the old order, since its report says that the superstep is complete.
+
+**A new suspect who shares no handset** is reported to the handsets' homes, which have nobody to tell. The exchange for their answers is then left out.
+
+**The commit cannot ride the last round.** That round takes outcomes to their groups' homes, and only then are the rows and the ring list known. Nor can a round be left out for being empty, since only its exchange shows that.
+Computing later rounds ahead, and mending them when a remote value changes after all, would need as many exchanges as the longest chain of changes between workers. At thousands of updates a superstep we expect three or four, of five. It was not built.
+
+On 8 to 16 machines, an exchange that is too large to pass through the leader took three legs, of which two were in vain. After one such, the next fifty go directly.
+Going directly always was slower in namespaces: 44 ms a superstep against 33, on 14 workers 2 ms apart. There one thread carries every packet, so that says little of real machines.
