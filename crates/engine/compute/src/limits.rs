@@ -142,7 +142,7 @@ pub(crate) mod bulk {
     pub(crate) const ROOM_PER_STEP_BYTE: u64 = 8;
     /// A call graph has fewer ends than this for each vertex. They take less than its values and results will.
     pub(crate) const STAGED_ENDS_PER_VERTEX: u64 = 24;
-    pub(crate) const STAGED_ENDS_MIN: u64 = if cfg!(test) { 0 } else { 1 << 20 };
+    pub(crate) const STAGED_ENDS_MIN: u64 = if cfg!(test) { 1 } else { 1 << 20 };
     pub(crate) const BLOCK_ENDS: usize = if cfg!(test) { 4 } else { 1 << 10 };
     /// A lane makes ties of so many ends in one phase, which takes a few MiB.
     pub(crate) const PIECE_ENDS: usize = if cfg!(test) { 50 } else { 1 << 15 };

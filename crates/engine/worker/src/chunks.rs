@@ -138,9 +138,8 @@ impl ChunkReader {
             let has_room = room.is_none_or(|room| rows <= room / ROOM_PER_BYTE_AHEAD / CHUNK_ROW_BYTES);
             let is_wanted = match self.fetching.len() {
                 0 => true,
-                ..CHUNKS_AHEAD_MIN => has_room,
-                ..CHUNKS_AHEAD_MAX => has_room && rows <= self.rows_ahead_max,
-                _ => false,
+                count if count < CHUNKS_AHEAD_MIN => has_room,
+                count => count < CHUNKS_AHEAD_MAX && has_room && rows <= self.rows_ahead_max,
             };
             let Some(next) = self.waiting.pop_front_if(|_| is_wanted) else { break };
             let unpacking = match (has_room, self.is_preview) {
