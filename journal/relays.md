@@ -39,7 +39,16 @@ A follower's summary would have had stale counts under a fresh stamp. So each re
 
 ## What it came to
 
-RESULTS
+All of these changes landed together, so none has a gain of its own. The runs were in namespaces 2 ms apart on a busy machine, at 2,000 updates a second, unverified, and the new build was one for development.
+
+| Two runs each | Superstep, ms | Freshness p99 | Control, bytes an update |
+|---|---|---|---|
+| 14 workers that each lose 5% of their time, before | 50, 50 | 204, 235 | 179, 165 |
+| After | 55, 53 | 203, 203 | 140, 132 |
+| 49, of which seven lose 30%, before | 207, 203 | 539, 497 | 494, 487 |
+| After | 193, 170 | 524, 461 | 286, 284 |
+
+**The aim for 14 machines was a p99 of 150 ms, and was missed.** A superstep there is eleven exchanges of two legs each, and pauses stretch it by two thirds. In the run of 49 the slow seven were by chance all the relays, so it does not show what replacing one gains.
 
 ## Migration does not pay in bytes under `suspicion`
 
