@@ -15,7 +15,7 @@ pub(crate) mod anchors {
     pub(crate) const RECORDS_MIN: u64 = 4;
     pub(crate) const BYTES_MAX: u64 = 1 << 20;
     /// More than a cluster's gateways name in a second.
-    pub(crate) const FOUND_MAX: usize = 1024;
+    pub(crate) const FOUND_MAX: usize = 128;
     /// A log's reader waits through any outage.
     pub(crate) const READ_LIMIT: Duration = Duration::from_secs(10);
     pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(2);

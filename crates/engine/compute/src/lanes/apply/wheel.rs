@@ -50,7 +50,7 @@ impl Wheel {
         let (list, entry) = self.entry(slot, id);
         let at = list.iter().position(|other| bytemuck::bytes_of(other) == bytemuck::bytes_of(&entry));
         ensure_parity(at.map(|at| list.swap_remove(at)).is_some());
-        if list.capacity() > 2 * list.len() + 8 {
+        if list.is_empty() || list.capacity() > 2 * list.len() + 8 {
             list.shrink_to_fit();
         }
     }
