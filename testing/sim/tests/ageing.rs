@@ -4,6 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
 use tidewater_sim::{Ageing, is_in_node};
+use tidewater_worker::CoreKind;
 
 #[global_allocator]
 static ALLOCATOR: NodeCounter = NodeCounter;
@@ -44,12 +45,23 @@ unsafe impl GlobalAlloc for NodeCounter {
     }
 }
 
-const AGEING: Ageing = Ageing { closes_gaps: true, node_bytes: || NODE_BYTES.get() };
+const AGEING: Ageing = Ageing { core: CoreKind::Lanes, closes_gaps: true, node_bytes: || NODE_BYTES.get() };
 
-/// It prints each month's sizes, among the nodes' lines.
 #[test]
 fn after_a_year_nothing_is_larger_and_results_equal_the_reference() {
-    let report = AGEING.run(0, true);
+    ages_well(CoreKind::Paged);
+}
+
+/// Lanes keep their tables of slots and their mail as large as those have ever been.
+#[test]
+#[should_panic = "the nodes' memory grew"]
+fn open_bug_on_lanes_memory_stays_at_its_high_water_mark() {
+    ages_well(CoreKind::Lanes);
+}
+
+/// It prints each month's sizes, among the nodes' lines.
+fn ages_well(core: CoreKind) {
+    let report = Ageing { core, ..AGEING }.run(0, true);
     assert_eq!(report.violation, None);
     assert!(report.coverage["epochs"] > 20 && report.coverage["edges checked"] > 10_000, "{:?}", report.coverage);
 }

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -12,6 +13,7 @@ use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, U
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::settings::{Limits, Settings};
 use tidewater_protocol::store::checkpoint_keys::FOLDER;
+use tidewater_worker::CoreKind;
 
 use crate::Report;
 use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, litter, require};
@@ -50,6 +52,8 @@ const QUIET_BATCHES: usize = 120;
 /// The test of age.
 #[derive(Clone, Copy, Debug)]
 pub struct Ageing {
+    /// What the workers compute with.
+    pub core: CoreKind,
     /// Whether sources close the gaps that their dead letters leave, as the feed does. If not, ids must grow.
     pub closes_gaps: bool,
     /// How many bytes are still allocated of those that were allocated while [`is_in_node`](crate::is_in_node).
@@ -69,7 +73,9 @@ const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(64), None, 
 impl Ageing {
     /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        let world = World::new(seed, is_traced);
+        let world = World::on(self.core, seed, is_traced);
+        // Each lane has fixed buffers, so months can be compared only if restarts do not change how many there are.
+        world.keeps_lanes.store(true, Ordering::Relaxed);
         Report::of(&world, live_a_year(&world, self))
     }
 }
@@ -168,6 +174,7 @@ async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, mo
     let least = |index: usize| samples.iter().map(|sizes| sizes[index]).min().expect("there are samples");
     let mut floors: Sizes = std::array::from_fn(least);
     floors[STORE_BYTES].1 = bytes_of_one_barrier(cluster);
+    tracing::info!("the floor after month {}: {floors:?}", month + 1);
     Ok(floors)
 }
 

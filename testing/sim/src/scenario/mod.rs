@@ -53,6 +53,7 @@ impl Scenario {
     /// The same on either kind of log.
     pub fn run_with(self, core: CoreKind, log: LogKind, seed: u64, is_traced: bool) -> Report {
         let world = World::on(core, mix_all([seed, self as u64]), is_traced);
+        world.run_number.store(seed, std::sync::atomic::Ordering::Relaxed);
         world.set_deadline(DEADLINE);
         if log == LogKind::Replicated || self.needs_seats() {
             Seats::start(&world);

@@ -13,6 +13,7 @@ mod store;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use event_listener::Event;
@@ -48,6 +49,10 @@ const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 pub(crate) struct World {
     /// What every worker computes with.
     pub core: CoreKind,
+    /// The seed as its campaign counts it, before it is mixed with the scenario.
+    pub run_number: AtomicU64,
+    /// Whether a node has as many lanes each time that it starts.
+    pub keeps_lanes: AtomicBool,
     scheduler: Scheduler,
     /// For what no fault can stop: things on the wire, and the services.
     thread: Thread,
@@ -83,6 +88,8 @@ impl World {
         let (scheduler, seats) = (Scheduler::default(), Seats::default());
         Arc::new(Self {
             core,
+            run_number: AtomicU64::new(seed),
+            keeps_lanes: AtomicBool::new(false),
             thread: scheduler.new_thread(),
             rng: Mutex::new(Rng::with_seed(seed)),
             link_faults: LinkFaults::default(),

@@ -50,7 +50,10 @@ impl Process {
             rivals: AtomicU32::new(0),
             lanes: match world.core {
                 CoreKind::Paged => Lanes::in_turn(1),
-                CoreKind::Lanes => Lanes::shuffled(world.rng().usize(1..=5), world.rng().u64(..)),
+                CoreKind::Lanes => {
+                    let (drawn, is_kept) = (world.rng().usize(1..=5), world.keeps_lanes.load(Ordering::Relaxed));
+                    Lanes::shuffled(if is_kept { 1 + node % 5 } else { drawn }, world.rng().u64(..))
+                }
             },
         })
     }

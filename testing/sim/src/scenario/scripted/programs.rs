@@ -127,13 +127,16 @@ async fn fail_and_mend(load: &Load) -> Verdict {
     // A crack on one worker, or in a method that is seldom called, may never be met. A sure one follows it.
     let some = [all.clone(), cluster.workers_of(0), vec![all[rng.usize(..all.len())]]][rng.usize(..3)].clone();
     let first = if rng.bool() { pick(&mut rng, Brittle::SURE_CRACKS) } else { pick(&mut rng, Brittle::OTHER_CRACKS) };
+    // The first seeds have one sure crack each, so that meeting all of them is not left to chance.
+    let only = Brittle::SURE_CRACKS.get(world.run_number.load(Ordering::Relaxed) as usize).copied();
+    let first = only.unwrap_or(first);
     crack(cluster, &some, Some(first));
     if rng.bool() {
         let victim = rng.usize(..cluster.nodes_where(|_| true).len());
         load.during(Fault::Crash(vec![victim], Disk::Intact).during(cluster, world.sleep(A_WHILE / 8))).await;
     }
     load.during(world.sleep(A_WHILE * 2)).await;
-    let sure = pick(&mut rng, Brittle::SURE_CRACKS);
+    let sure = only.unwrap_or(pick(&mut rng, Brittle::SURE_CRACKS));
     crack(cluster, &all, Some(sure));
     let wanted = Wanted { wait: A_WHILE, ..Wanted::default() };
     while why_off(&cluster.control()).is_none() {
