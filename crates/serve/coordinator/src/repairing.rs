@@ -149,8 +149,8 @@ impl<'a> Repairer<'a> {
         let role = state.next_role(epoch.replica, false);
 
         // Until a term has completed a superstep, tails are where an earlier one put them, which only the workers know.
-        let lacks_holder = (!self.refills || replica.transition.is_none())
-            && epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied));
+        let is_holder_emptied = epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied));
+        let lacks_holder = is_holder_emptied && (!self.refills || replica.transition.is_none());
 
         Plan::Obstacle(if protected_workers(pool, epoch).max() == Some(0) {
             match self.refills {
@@ -158,7 +158,7 @@ impl<'a> Repairer<'a> {
                 false => "the workers had no pieces of each other, or were in a full run",
             }
         } else if lacks_holder && self.refills {
-            "a worker was lost together with the one that held its tail"
+            NO_TAIL
         } else if lacks_holder {
             "a worker was lost together with one that held a piece of it"
         } else if workers < 2 || !pool.has_memory(&epoch.members, workers, FULL_PERCENT) {
@@ -170,6 +170,8 @@ impl<'a> Repairer<'a> {
         } else {
             match Amendment::repair(epoch, vacated, stand_ins, reason) {
                 Some(amendment) => return Plan::Repair(Repair { amendment, lost, failure }),
+                // Two that were lost together may have been missed a moment apart.
+                None if is_holder_emptied && self.refills => NO_TAIL,
                 None => "both copies of some results were lost, or the next leader is draining",
             }
         })
@@ -266,6 +268,7 @@ impl<'a> Repairer<'a> {
     }
 }
 
+const NO_TAIL: &str = "a worker was lost together with the one that held its tail";
 const TOO_FEW: &str = "too few workers are left";
 
 /// What each member last said of the epoch. One that has just joined has said nothing.
