@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use event_listener::Event;
@@ -41,6 +41,8 @@ pub struct Group {
     /// Or why there is none.
     node: Mutex<Result<Node, String>>,
     may_found: AtomicBool,
+    /// The voter's other log, if it runs both.
+    pub sibling: OnceLock<Weak<Group>>,
     /// The first positions of the segments that are known to be damaged.
     pub damaged: Mutex<BTreeSet<Position>>,
     pub found_damage: Event,
@@ -68,6 +70,7 @@ impl Group {
             disk,
             node: Mutex::new(Err("it is reading its disk".into())),
             may_found: AtomicBool::new(false),
+            sibling: OnceLock::new(),
             damaged: Mutex::default(),
             found_damage: Event::new(),
             has_messages: Event::new(),
@@ -139,9 +142,6 @@ impl Group {
         let mut node = Node::new(self.config.clone(), self.log, store, start);
         node.set_free_bytes(self.disk.free_bytes().await?);
         *self.node.lock() = Ok(node);
-        if self.may_found.load(Ordering::SeqCst) {
-            self.allow_founding();
-        }
 
         let rest = async {
             join5(
@@ -193,12 +193,26 @@ impl Group {
             let due = self.runtime.now() + tick;
             self.runtime.sleep(tick).await;
             let late_ticks = self.runtime.now().saturating_sub(due).div_duration_f32(tick) as u64;
-            self.with(|node| node.tick(late_ticks));
+            let may_found = self.may_found.load(Ordering::SeqCst) && self.is_founding_in_order();
+            self.with(|node| {
+                node.set_may_found(may_found);
+                node.tick(late_ticks);
+            });
             if self.with(|node| node.has_gone_back()) == Some(true) {
                 self.disk.set_note(log_name(self.log), &[]);
                 return Err(DiskError("the machine has been put back to an earlier state".into()));
             }
         }
+    }
+
+    /// The update log is founded first. So beside a control log, one that is empty has been lost, whatever the store says.
+    fn is_founding_in_order(&self) -> bool {
+        let Some(sibling) = self.sibling.get().and_then(Weak::upgrade) else { return true };
+        let is_in_order = |other: &Node| match self.log {
+            LogName::Updates => other.origin() == 0 && other.store().last() == 0,
+            LogName::Control => other.origin() != 0,
+        };
+        sibling.node.lock().as_ref().is_ok_and(is_in_order)
     }
 
     async fn watch_room(&self) {
@@ -223,7 +237,6 @@ impl Group {
 
     pub fn allow_founding(&self) {
         self.may_found.store(true, Ordering::SeqCst);
-        self.with(Node::allow_founding);
     }
 
     pub fn status(&self) -> Status {

@@ -49,6 +49,11 @@ impl Voter {
         let groups = PerLog::from_fn(|log| {
             Arc::new(Group::new(config.clone(), log, runtime.clone(), network.clone(), disk.clone()))
         });
+        if let [first, second] = *logs {
+            for (log, other) in [(first, second), (second, first)] {
+                groups[log].sibling.get_or_init(|| Arc::downgrade(&groups[other]));
+            }
+        }
         let run = |log: &LogName| {
             let (group, seed) = (groups[*log].clone(), mix_all([seed, *log as u64]));
             Task::spawn(&*runtime, async move { group.run(seed).await })

@@ -136,8 +136,11 @@ async fn a_changed_window_is_shown_and_harms_nothing() {
 async fn a_log_that_lost_updates_is_shown() {
     let mut cluster = Cluster::start(BINARY, &["--workers", "2"]);
     extend_and_check(&cluster.client(), 0).await;
-    wait_for("a checkpoint", || cluster.dir().join("data/store/checkpoints").exists().then_some(()));
     assert!(cluster.supervisor().stop().success());
+    // As in a young cluster, the store knows of nothing.
+    for folder in ["anchors", "checkpoints", "clusters"] {
+        drop(std::fs::remove_dir_all(cluster.dir().join("data/store").join(folder)));
+    }
     for seat in ["0", "1", "2"].map(|number| cluster.dir().join(format!("data/coordinator-{number}/log"))) {
         let files = std::fs::read_dir(seat).unwrap().flatten();
         let of_updates = files.filter(|file| file.file_name().to_string_lossy().starts_with("updates"));

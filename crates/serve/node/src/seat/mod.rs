@@ -140,9 +140,8 @@ impl Seat {
     }
 
     fn trouble(&self) -> Option<String> {
-        LogName::BOTH
-            .into_iter()
-            .find_map(|log| trouble(&self.voter.status(log), self.has_past.load(Ordering::Relaxed)))
+        let has_past = self.has_past.load(Ordering::Relaxed) || self.voter.status(LogName::Control).origin != 0;
+        LogName::BOTH.into_iter().find_map(|log| trouble(&self.voter.status(log), has_past))
     }
 
     /// Serves its port until it stops. What is not for the voter goes to `others`, on the caller's threads.

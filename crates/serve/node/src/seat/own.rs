@@ -92,7 +92,12 @@ impl OwnSeats {
                 return Ok(());
             }
             // Nothing can be lost by a new log then. If the store has been used, the coordinators say what is to be done.
-            let is_blank = logs.iter().flatten().all(|it| !it.peers.is_empty() && it.last == 0);
+            // The update log is founded first, so a start that was cut short may have left its first markers.
+            let last_max = |log| if log == LogName::Updates { self.seats.len() as u64 + 1 } else { 0 };
+            let is_blank = LogName::BOTH
+                .into_iter()
+                .zip(&logs)
+                .all(|(log, seats)| seats.iter().all(|it| !it.peers.is_empty() && it.last <= last_max(log)));
             if is_blank {
                 self.seats.iter().for_each(|seat| seat.voter().allow_founding());
             }

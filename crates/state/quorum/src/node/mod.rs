@@ -166,8 +166,8 @@ impl Node {
         self.has_gone_back
     }
 
-    pub fn allow_founding(&mut self) {
-        self.may_found = true;
+    pub fn set_may_found(&mut self, may_found: bool) {
+        self.may_found = may_found;
     }
 
     pub fn vouch(&mut self) -> Result<(), String> {

@@ -246,6 +246,18 @@ fn empty_disks_found_nothing_unless_their_hosts_allow_it() {
 }
 
 #[test]
+fn no_update_log_is_founded_beside_a_control_log() {
+    let mut cluster = Cluster::stopped(3, 1);
+    cluster.logs = vec![tidewater_host::LogName::Control];
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.run(ms(2000));
+    assert_ne!(cluster.voter(0).status(cluster.logs[0]).origin, 0);
+    cluster.logs.push(LOG);
+    (0..3).for_each(|machine| cluster.start(machine));
+    assert_none_leads(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
 fn an_operator_can_vouch_for_the_disk_that_a_quorum_lacks() {
     let mut cluster = Cluster::new(5);
     cluster.append("before");
