@@ -49,6 +49,14 @@ Three changes followed:
 - **A stand-in takes in its results on another thread** while it computes, and prefetches for that.
 - **A phase that the pool has not seen starts on every thread.** It used to start on one, and call for help after a whole lane. Nearly all phases of a load or a refill are such, so each took at least twice as long as it had to.
 
+One run of each build, with a share of 400,000 on three threads and three busy cores, gave these. The builds differ by other commits too, and the last two changes were not measured apart.
+
+| | Before | After |
+|---|--:|--:|
+| The stand-in's refill, in seconds | 5.4 | 3.2 |
+| Of that, loading and counting | 1.8 | 1.1 |
+| Bytes of tails for an update | 204 | 126 |
+
 ## What is left
 
 - One thread decodes a base, at 0.3 to 0.5 µs an edge on real machines. A format in parts that decode by themselves is the first thing that 45 s needs. Fetching is not overlapped with that either.
