@@ -342,13 +342,20 @@ impl<'a> Driver<'a> {
     /// Runs a migration step, unless it must wait, and tells the leader which.
     async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<(), EpochError> {
         let SuperstepPlan { load_allowance, effort, .. } = *plan;
-        let fitting = |room: u64| ((room / MOVED_LOAD_BYTES) as f32 / STEP_LOAD as f32).max(EFFORT_MIN);
-        let effort = summary.room_bytes(100).map_or(effort, |room| effort.min(fitting(room)));
+        let fitting =
+            summary.room_bytes(100).map_or(f32::MAX, |room| (room / MOVED_LOAD_BYTES) as f32 / STEP_LOAD as f32);
+        // A resize goes on however short memory is, since it may be the remedy.
+        let is_short = fitting < EFFORT_MIN && self.peers.epoch().term.resizing.is_none();
+        let effort = effort.min(fitting.max(EFFORT_MIN));
         let placing = if self.core.is_compacting() {
             Placing::Compaction
         } else if load_allowance == 0 {
             self.core.put_off_migration();
             Placing::PutOff
+        } else if is_short {
+            // Unlike a step that is put off, this wants no superstep for its own sake.
+            self.core.put_off_migration();
+            Placing::Asked { is_at_work: false, has_moved: false, took: std::time::Duration::ZERO }
         } else if plan.is_placement_paused {
             Placing::PutOff
         } else {
