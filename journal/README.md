@@ -76,6 +76,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [imports-as-daily-jobs](imports-as-daily-jobs.md) | What jobs still lost or doubled, weights and fields in the index, and why handsets have no rule by arithmetic |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |
+| [small-limits](small-limits.md) | What lanes took beyond a small `memory_limit`: threads, the program's pages and migration |
 | [bulk-imports](bulk-imports.md) | Loading through a pipeline, a plan in few exchanges and bytes, and where chunks are kept |
 | [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
