@@ -16,7 +16,7 @@ use crate::Slot;
 const POSTED_LABELS_MAX: usize = 1 << 20;
 
 /// By partitioner and slot. Each partitioner writes those of its own share, from every worker. It does so just after a stop,
-/// and [meets](Link::meet) the others before anyone reads, so no lock is ever waited for.
+/// and meets the others before anyone reads, so no lock is ever waited for.
 #[derive(Clone)]
 pub struct Board(Arc<[RwLock<Vec<Node>>]>);
 
