@@ -26,11 +26,12 @@ pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
 /// The engine heals from its own mistakes by ending the epoch, which would hide them. So of all that it may warn of,
 /// only these pass: each is something that a fault outside it can cause.
 const EXCUSES: &[(&str, &str)] = &[
+    // The first that fits is counted, and the reason for a fallback may say that something was lost.
+    (CANNOT_REPAIR, "epochs given up: a repair fell back"),
     ("was lost", "epochs given up: a frame was lost"),
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("the control log has ended this epoch", "epochs given up: superseded"),
-    (CANNOT_REPAIR, "epochs given up: a repair fell back"),
     ("this leader cannot reach the logs", "leaders that made way"),
     ("was trimmed past this coordinator", "coordinators that started again"),
     ("could not read an import", "import reads retried"),
