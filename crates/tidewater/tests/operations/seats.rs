@@ -174,7 +174,10 @@ async fn a_folder_log_is_converted_through_the_coordinators_and_nothing_starts_o
     drop(running);
 
     let into = ALL.map(|number| format!("--into={}", machines.home(number).join("data/coordinator").display()));
-    assert_refused(convert().args(into), "the old logs may lack acknowledged writes");
+    assert_refused(convert().args(&into), "the old logs may lack acknowledged writes");
+    // The store may not have heard of the newest writes yet.
+    copy(&sample.path("data/store"), &machines.path("store"));
+    assert_refused(convert().args(&into), "its seat has the update log to position");
 }
 
 #[test]

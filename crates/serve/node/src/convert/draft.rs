@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Disk, LogName, Network, PerLog, Service};
 use tidewater_model::Position;
 use tidewater_model::format::Format;
-use tidewater_quorum::{SeatWriter, Seating};
+use tidewater_quorum::{SeatReader, SeatWriter, Seating};
 use tidewater_storage::{CoordinatorFolder, LogLabel};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 
+use super::describe;
 use crate::seat;
 
 const REQUEST: Format = Format { name: "step of a conversion", tag: *b"TWcq", version: 1 };
@@ -31,6 +32,8 @@ const STEP_LIMIT: Duration = Duration::from_secs(120);
 pub enum Step {
     /// Gives the note of the witness that had this folder, and changes nothing.
     ShowAnchors,
+    /// Fails if the seat has logs already that go beyond these ends, as after it has run on an earlier conversion's.
+    EnsureWithin(PerLog<Position>),
     /// Begins a draft, in the place of any that an earlier attempt has left.
     Begin {
         label: String,
@@ -80,6 +83,21 @@ impl Drafter {
         match (step, own) {
             // A damaged disk has no anchors to show, and the others must do.
             (Step::ShowAnchors, _) => return Ok(self.folder.witness_note().unwrap_or_default()),
+            (Step::EnsureWithin(ends), _) if place.exists() => {
+                let disk: Arc<dyn Disk> = Arc::new(seat::open_disk(&place, &Handle::current()).await?);
+                for log in LogName::BOTH {
+                    let Ok(own) = SeatReader::open(disk.clone(), log).await else { continue };
+                    // An earlier attempt may have gone a trial further than this one.
+                    let has_had_leader = own.end().term > 1;
+                    ensure!(
+                        !has_had_leader || own.last() <= ends[log],
+                        "its seat has {} to position {}",
+                        describe(log),
+                        own.last()
+                    );
+                }
+            }
+            (Step::EnsureWithin(_), _) => {}
             (Step::Begin { label, seat, seats, firsts }, _) => {
                 ensure!(label == self.label.as_str(), "its settings have another `log`");
                 *draft = None;

@@ -76,7 +76,7 @@ impl Conversion<'_> {
             ends[name] = name.of(old).proven_end(trial(name)).await.with_context(|| cannot_read(name))?;
             firsts[name] = first_kept(&**name.of(old), ends[name]).await.with_context(|| cannot_read(name))?;
         }
-        self.check(ends, &notes).await?;
+        self.check(origin, ends, &notes).await?;
 
         let begin = |seat| Step::Begin { label: label.as_str().into(), seat, seats: seats.len(), firsts };
         try_join_all(seats.iter().enumerate().map(|(number, seat)| seat.take(origin, begin(number)))).await?;
@@ -105,7 +105,7 @@ impl Conversion<'_> {
     }
 
     /// Makes sure that logs with these `ends` are this cluster's, and whole. `notes` are from the seats' folders.
-    async fn check(&self, ends: PerLog<Position>, notes: &[Bytes]) -> Result<()> {
+    async fn check(&self, origin: u64, ends: PerLog<Position>, notes: &[Bytes]) -> Result<()> {
         let control = timeout(READ_LIMIT, Control::read_to(self.old, ends.control)).await;
         let control =
             control.context("the old control log does not answer")?.with_context(|| cannot_read(LogName::Control))?;
@@ -113,7 +113,11 @@ impl Conversion<'_> {
             crate::ensure_same_name(&logged, own)?;
         }
         let checked = match &self.witnesses {
-            Witnesses::InSeats => anchors::check(&control, ends, notes, true).await,
+            Witnesses::InSeats => {
+                // The store hears of the seats' own writes up to a second late.
+                let unused = try_join_all(self.seats.iter().map(|seat| seat.take(origin, Step::EnsureWithin(ends))));
+                anchors::check(&control, ends, notes, true).await.and(unused.await.map(drop))
+            }
             Witnesses::Some(notes) => anchors::check(&control, ends, notes, false).await,
         };
         match checked {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_host::{Entry, LogError, LogReader, RETRY_PAUSE};
@@ -91,7 +91,9 @@ async fn fetch(voters: Arc<Voters>, mut source: Source, spares_leader: bool, aft
             Ok((answered, frames)) if frames.is_empty() => source = answered,
             Ok(fetched) => return Ok(fetched),
             Err(refusals) => {
-                judge(&refusals, voters.seats, after + 1)?;
+                let is_damaged = refusals.iter().any(|it| matches!(it, Answer::Damaged));
+                let lacking = if is_damaged { count_lacking(&voters, after + 1).await } else { 0 };
+                judge(&refusals, lacking, voters.seats, after + 1)?;
                 source.seat = (source.seat + 1) % voters.seats;
                 // The voters may have moved.
                 voters.runtime.within(RETRY_PAUSE, voters.leader()).await;
@@ -140,14 +142,20 @@ async fn ask_around(
     }
 }
 
+/// How many seats say that their logs end before this position. They can only get the record from another.
+async fn count_lacking(voters: &Voters, position: Position) -> usize {
+    let statuses = join_all((0..voters.seats).map(|seat| voters.status(seat))).await;
+    statuses.iter().flatten().filter(|it| !it.peers.is_empty() && it.last < position).count()
+}
+
 /// Fails if asking again will not help.
-fn judge(refusals: &[Answer], seats: usize, position: Position) -> Result<(), LogError> {
+fn judge(refusals: &[Answer], lacking: usize, seats: usize, position: Position) -> Result<(), LogError> {
     let count = |is_such: fn(&Answer) -> bool| refusals.iter().filter(|it| is_such(it)).count();
     if count(|it| matches!(it, Answer::Trimmed)) > 0 {
         Err(LogError::Trimmed(position))
     } else if count(|it| matches!(it, Answer::Foreign)) >= majority(seats) {
         Err(replaced())
-    } else if count(|it| matches!(it, Answer::Damaged)) == seats {
+    } else if count(|it| matches!(it, Answer::Damaged)) + lacking == seats {
         Err(LogError::Untrustworthy(format!("every copy of the record at position {position} is damaged")))
     } else {
         Ok(())

@@ -91,6 +91,18 @@ fn a_leader_with_a_damaged_segment_still_fills_an_empty_follower() {
 }
 
 #[test]
+fn a_record_that_is_damaged_on_every_seat_that_has_it_is_not_waited_for() {
+    let mut cluster = Cluster::new(3);
+    let last = cluster.fill(30);
+    cluster.settle();
+    let name = cluster.disk(0).names(".segment").remove(1);
+    (0..3).for_each(|machine| cluster.disk(machine).flip(&name, 0));
+    let client = cluster.new_client(LOG);
+    cluster.reboot_with(2, Contents::default());
+    assert!(matches!(cluster.read(&client, 0, last), Err(LogError::Untrustworthy(_))));
+}
+
+#[test]
 fn a_record_with_no_sound_copy_stops_only_the_readers_of_its_segment() {
     let mut cluster = Cluster::new(3);
     let last = cluster.fill(30);
