@@ -4,7 +4,7 @@
 //! The layout, in little-endian: a checksum of the rest (8 bytes), the payload's length (4), the kind (1), the term, the
 //! index, the writer and the writer's number (8 each), and the payload.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use tidewater_host::Entry;
 use tidewater_model::hash::checksum;
@@ -66,6 +66,18 @@ impl Frame {
         let (sum, covered) = bytes.get(..HEADER_BYTES + payload_bytes)?.split_first_chunk()?;
         let is_sound = u64::from_le_bytes(*sum) == checksum(0, covered);
         is_sound.then(|| Self(bytes.split_to(HEADER_BYTES + payload_bytes)))
+    }
+
+    /// The sound frames in `bytes`. One that is damaged is passed over, which works if its length is intact.
+    pub fn salvage(mut bytes: Bytes) -> Vec<Self> {
+        let mut frames = Vec::new();
+        while let Some(length) = bytes.get(8..).and_then(<[u8]>::first_chunk).map(|it| u32::from_le_bytes(*it)) {
+            match Self::take(&mut bytes) {
+                Some(frame) => frames.push(frame),
+                None => bytes.advance(bytes.len().min(HEADER_BYTES + length as usize)),
+            }
+        }
+        frames
     }
 
     /// Raft's entries hold frames, but for the opening that it makes itself.

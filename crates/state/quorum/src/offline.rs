@@ -89,9 +89,11 @@ pub struct SeatReader {
     disk: Arc<dyn Disk>,
     log: LogName,
     store: Store,
-    /// The next position to fetch.
+    /// The next position to give.
     position: Position,
+    /// The sound frames from there up to `fetched_until`.
     fetched: VecDeque<Frame>,
+    fetched_until: Position,
 }
 
 impl SeatReader {
@@ -101,7 +103,14 @@ impl SeatReader {
         let summary = read_summary(&*disk, log).await?.ok_or_else(missing)?;
         let config = Config::new("", vec![Address::from(""); summary.markers.len()], summary.seat);
         let store = Store::open(&*disk, log, &config, 0).await?;
-        Ok(Self { disk, log, position: store.summary().base.index + 1, store, fetched: VecDeque::new() })
+        Ok(Self {
+            disk,
+            log,
+            position: store.summary().base.index + 1,
+            store,
+            fetched: VecDeque::new(),
+            fetched_until: 0,
+        })
     }
 
     /// Whose folder it is. The origin is 0 if nothing was ever committed in it.
@@ -138,29 +147,30 @@ impl SeatReader {
     pub fn skip_to(&mut self, position: Position) -> bool {
         while self.fetched.pop_front_if(|frame| frame.at().index < position).is_some() {}
         self.position = self.position.max(position);
-        self.fetched.front().map_or(self.position, |frame| frame.at().index) == position
+        self.position == position
     }
 
-    /// The next record, up to [`SeatReader::last`]. Fails at a damaged one, and then goes on with the next segment.
+    /// The next record, up to [`SeatReader::last`]. Fails at a damaged one, and then goes on with the one after it.
     pub async fn next(&mut self) -> Result<Option<Entry>, DiskError> {
-        if self.fetched.is_empty() && self.position <= self.last() {
-            let frames = match self.store.extent_of(self.position) {
+        let position = self.position;
+        if position > self.last() {
+            return Ok(None);
+        }
+        if position > self.fetched_until {
+            let (frames, until) = match self.store.extent_of(position) {
                 Some(extent) => {
                     let bytes = self.disk.read(&segment_name(self.log, extent.first), 0, extent.bytes).await?;
-                    Store::parse(extent.first, bytes)
+                    (Frame::salvage(bytes), extent.last)
                 }
-                None => self.store.frames(self.position, self.last(), u64::MAX),
+                None => (self.store.frames(position, self.last(), u64::MAX), self.last()),
             };
-            let unread = frames.into_iter().skip_while(|frame| frame.at().index < self.position);
-            self.fetched.extend(unread.take_while(|frame| self.store.has(frame, frame.at().index)));
-            if self.fetched.is_empty() {
-                let damaged = self.position;
-                let mut firsts = self.store.summary().segments.iter().map(|segment| segment.first);
-                self.position = firsts.find(|first| *first > damaged).unwrap_or(self.last() + 1);
-                return Err(DiskError(format!("the record at position {damaged} is damaged")));
-            }
-            self.position += self.fetched.len() as u64;
+            let is_wanted =
+                |it: &Frame| (position..=until).contains(&it.at().index) && self.store.has(it, it.at().index);
+            (self.fetched, self.fetched_until) = (frames.into_iter().filter(is_wanted).collect(), until);
         }
-        Ok(self.fetched.pop_front().map(|frame| frame.to_record()))
+        self.position += 1;
+        let frame = self.fetched.pop_front_if(|frame| frame.at().index == position);
+        let damaged = || DiskError(format!("the record at position {position} is damaged"));
+        frame.map(|frame| Some(frame.to_record())).ok_or_else(damaged)
     }
 }

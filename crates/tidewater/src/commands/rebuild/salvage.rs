@@ -204,7 +204,8 @@ mod tests {
         for (copies, accepts_loss, history) in [
             (&["abc", "  cdef"][..], false, Some("abcdef")),
             (&[" bCdef", " bcde", "   def"], false, Some(" bcdef")),
-            (&["abCd", "aBcd"], false, Some("ab??")),
+            (&["abCd", "aBcd"], false, Some("abcd")),
+            (&["abCd", "aBCd"], false, Some("ab?d")),
             (&["abc"], false, None),
             (&["abc"], true, Some("abc")),
         ] {
