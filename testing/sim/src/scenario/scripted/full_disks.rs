@@ -71,12 +71,12 @@ pub(crate) async fn full_seats(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// One ordinary fault lasts while several disks' worth is written.
+/// One ordinary fault lasts while several disks' worth is written. Of two replicas, one is lost in every run.
 pub(crate) async fn spared_seats(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     begin(load).await?;
     let active = cluster.active_coordinator();
-    let collecting = async {
+    let collecting = async || {
         let epoch = cluster.control().replica(0).checkpoints[0].epoch.clone();
         let garbage = tidewater_protocol::store::checkpoint_keys::probe_key(&epoch);
         world.sleep(A_WHILE).await;
@@ -89,24 +89,25 @@ pub(crate) async fn spared_seats(load: &Load) -> Verdict {
         0 => {
             world.observer.count("coordinators without the store", 1_u64);
             Fault::between(Parties::node(active), Parties::STORE, Effect::Lose(100))
-                .during(cluster, collecting)
+                .during(cluster, collecting())
                 .await?;
         }
         1 => {
             world.observer.count(FULL_SEATS, 1_u64);
             let seat = world.seats.get(world.rng().usize(..SEATS));
             seat.disk.lock().size = Some(5);
-            collecting.await?;
+            collecting().await?;
             seat.disk.lock().size = Some(DISK_BYTES);
             takes_writes(cluster).await?;
             let status = seat.running.expect("it has not been stopped").1.status(LogName::Updates);
             let has_caught_up = status.problem.is_none() && status.last + 10 > world.updates.end();
             require!("progress", has_caught_up, "a disk that has room again has {status:?}");
         }
-        _ => {
-            world.observer.count("replicas that stayed down", 1_u64);
-            Fault::Crash(cluster.workers_of(1), Disk::Lost).during(cluster, collecting).await?;
-        }
+        _ => {}
+    }
+    if cluster.control().replicas().len() > 1 {
+        world.observer.count("replicas that stayed down", 1_u64);
+        Fault::Crash(cluster.workers_of(1), Disk::Lost).during(cluster, collecting()).await?;
     }
     recovery(load).await
 }
