@@ -218,6 +218,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The watcher of a Kafka process could kill a stranger](kafka-watcher-could-kill-a-stranger.md)
 - [A killed gateway spoilt the next line of the audit file](killed-gateway-spoils-the-next-audit-line.md)
 - [A killed worker left its drafts in a folder store for good](killed-worker-leaves-drafts-in-the-store.md)
+- [Lanes keep the memory of a busy day](lanes-keep-the-memory-of-a-busy-day.md)
 - [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)

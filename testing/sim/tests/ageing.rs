@@ -45,23 +45,29 @@ unsafe impl GlobalAlloc for NodeCounter {
     }
 }
 
-const AGEING: Ageing = Ageing { core: CoreKind::Lanes, closes_gaps: true, node_bytes: || NODE_BYTES.get() };
+const AGEING: Ageing =
+    Ageing { core: CoreKind::Lanes, closes_gaps: true, keeps_room: false, node_bytes: || NODE_BYTES.get() };
 
 #[test]
 fn after_a_year_nothing_is_larger_and_results_equal_the_reference() {
-    ages_well(CoreKind::Paged);
+    ages_well(Ageing { core: CoreKind::Paged, ..AGEING });
+}
+
+#[test]
+fn on_lanes_nothing_else_is_larger_and_memory_levels_off() {
+    ages_well(Ageing { keeps_room: true, ..AGEING });
 }
 
 /// Lanes keep their tables of slots and their mail as large as those have ever been.
 #[test]
-#[should_panic = "the nodes' memory grew"]
+#[should_panic = "and back only to"]
 fn open_bug_on_lanes_memory_stays_at_its_high_water_mark() {
-    ages_well(CoreKind::Lanes);
+    ages_well(AGEING);
 }
 
 /// It prints each month's sizes, among the nodes' lines.
-fn ages_well(core: CoreKind) {
-    let report = Ageing { core, ..AGEING }.run(0, true);
+fn ages_well(ageing: Ageing) {
+    let report = ageing.run(0, true);
     assert_eq!(report.violation, None);
     assert!(report.coverage["epochs"] > 20 && report.coverage["edges checked"] > 10_000, "{:?}", report.coverage);
 }

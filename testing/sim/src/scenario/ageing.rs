@@ -10,7 +10,6 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidewater_frontend::Wanted;
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
-use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::settings::{Limits, Settings};
 use tidewater_protocol::store::checkpoint_keys::FOLDER;
 use tidewater_worker::CoreKind;
@@ -28,6 +27,8 @@ use crate::world::{Bucket, World};
 const DAY: Time = 86_400;
 const MONTH_DAYS: u32 = 31;
 const MONTHS: u32 = 12;
+/// From the second month to the last.
+const MONTHS_BETWEEN_FLOORS: u32 = MONTHS - 2;
 const BATCHES_PER_DAY: u32 = 6;
 const BATCH_CALLS: usize = 30;
 /// The virtual time between batches. A month then has about twenty garbage collections.
@@ -56,6 +57,8 @@ pub struct Ageing {
     pub core: CoreKind,
     /// Whether sources close the gaps that their dead letters leave, as the feed does. If not, ids must grow.
     pub closes_gaps: bool,
+    /// Whether workers may keep the room that they once needed. Their least memory is then judged after the busy day.
+    pub keeps_room: bool,
     /// How many bytes are still allocated of those that were allocated while [`is_in_node`](crate::is_in_node).
     pub node_bytes: fn() -> u64,
 }
@@ -66,6 +69,7 @@ type Sizes = [(&'static str, u64, u64); 7];
 /// Which of them is the nodes' memory.
 const MEMORY: usize = 1;
 const STORE_BYTES: usize = 2;
+const CONTROL_RECORDS: usize = 6;
 /// By how much each one's [`floor`] may differ by chance, in its own unit. The counts of objects and of updates have no
 /// steady floor, since they depend on where a collection falls between two checkpoints, so only their means are judged.
 const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(64), None, Some(100), None, Some(0)];
@@ -95,9 +99,8 @@ async fn live_a_year(world: &Arc<World>, ageing: Ageing) -> Verdict {
     }
     world.observer.count("epochs", cluster.control().epoch_number());
     tracing::info!("the floors of the second month and the last: {floors:?}");
-    for (((what, second, _), (_, last, _)), noise) in floors[0].into_iter().zip(floors[1]).zip(FLOOR_NOISE) {
-        let is_no_larger = noise.is_none_or(|noise| last <= second + noise);
-        require!("ages well", is_no_larger, "{what} grew from {second} to {last}, with an empty window");
+    for index in (0..FLOOR_NOISE.len()).filter(|&index| index != MEMORY) {
+        is_no_higher(index, floors[0], floors[1])?;
     }
     let last_month = months[months.len() - 1];
     for ((what, second, noise), (_, last, _)) in months[1].into_iter().zip(last_month) {
@@ -108,9 +111,32 @@ async fn live_a_year(world: &Arc<World>, ageing: Ageing) -> Verdict {
     let [usual, after] = [last_month, mean(&samples[samples.len() / 2..])].map(|sizes| sizes[MEMORY].1);
     let peak = samples.iter().map(|sizes| sizes[MEMORY].1).max().unwrap_or(0);
     tracing::info!("the month of the busy day: memory went from {usual} to {peak} to {after}");
-    let is_given_back = after <= usual + (peak - usual) * KEPT_PERCENT_MAX / 100;
-    require!("gives back", is_given_back, "memory went from {usual} to {peak}, and back only to {after}");
+    if ageing.keeps_room {
+        stays_level(&cluster, ageing, &mut traffic).await?;
+    } else {
+        let is_given_back = after <= usual + (peak - usual) * KEPT_PERCENT_MAX / 100;
+        require!("gives back", is_given_back, "memory went from {usual} to {peak}, and back only to {after}");
+        is_no_higher(MEMORY, floors[0], floors[1])?;
+    }
     come_to_rest(&cluster).await
+}
+
+/// The busy day has taken more room than any other will need. So what grows in as many months again is a leak.
+async fn stays_level(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic) -> Verdict {
+    let (first, last_month) = (floor(cluster, ageing, traffic, MONTHS).await?, MONTHS + MONTHS_BETWEEN_FLOORS);
+    for month in MONTHS + 1..=last_month {
+        let sizes = mean(&live_a_month(cluster, ageing, traffic, month).await?);
+        tracing::info!("month {}: {sizes:?}", month + 1);
+    }
+    is_no_higher(MEMORY, first, floor(cluster, ageing, traffic, last_month).await?)
+}
+
+/// Compares one size in two [floors](floor).
+fn is_no_higher(index: usize, earlier: Sizes, later: Sizes) -> Verdict {
+    let ((what, earlier, _), (_, later, _)) = (earlier[index], later[index]);
+    let is_no_larger = FLOOR_NOISE[index].is_none_or(|noise| later <= earlier + noise);
+    require!("ages well", is_no_larger, "{what} grew from {earlier} to {later}, with an empty window");
+    Ok(())
 }
 
 /// The counts of objects and of updates vary too much for a small leak to show. At rest both can be judged exactly: the
@@ -166,10 +192,14 @@ async fn live_a_month(
 /// month's calls and placement were, and the same point in the cycle of checkpoints and trims.
 async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, month: u32) -> Result<Sizes, Violation> {
     let (record, mut samples) = (traffic.pass_the_window(month), Vec::new());
+    let began = cluster.world.now();
     for _ in 0..QUIET_BATCHES {
         client::write(cluster, &GATEWAYS, &Write { record: record.clone(), object: None }).await;
         cluster.world.sleep(PAUSE.mul_f64(0.5 + traffic.rng.f64())).await;
-        samples.push(measure(cluster, ageing, false).await?);
+        let mut sizes = measure(cluster, ageing, false).await?;
+        // The control log is shortest just after a trim, and whether a sample falls before the next record is luck.
+        sizes[CONTROL_RECORDS].1 = cluster.world.control.left_by_trim(began).unwrap_or(sizes[CONTROL_RECORDS].1);
+        samples.push(sizes);
     }
     let least = |index: usize| samples.iter().map(|sizes| sizes[index]).min().expect("there are samples");
     let mut floors: Sizes = std::array::from_fn(least);
@@ -275,10 +305,6 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
     }
     let bytes = |bucket: &Bucket| bucket.objects.lock().values().map(|object| object.len() as u64).sum::<u64>();
     let disks = cluster.workers().into_iter().map(|worker| bytes(&cluster.node(worker).disk));
-    // A collection trims the control log a moment before it logs the wait of the update log. A sample that falls in
-    // between, by a rare chance, would set a floor that no other reaches. So that record does not count while it is last.
-    let last = ControlRecord::decode(&world.control.record(world.control.end()).await);
-    let control_records = world.control.untrimmed() - u64::from(matches!(last, Ok(ControlRecord::Retention(_))));
     Ok([
         ("the gaps in ids", gaps.unwrap_or(0), 0),
         ("the nodes' memory", (ageing.node_bytes)(), 3),
@@ -286,7 +312,7 @@ async fn measure(cluster: &Cluster, ageing: Ageing, is_exported: bool) -> Result
         ("the store's objects", world.store.objects.lock().len() as u64, 10),
         ("the workers' disks", disks.sum(), 10),
         ("the update log's records", world.updates.untrimmed(), 10),
-        ("the control log's records", control_records, 10),
+        ("the control log's records", world.control.untrimmed(), 10),
     ])
 }
 

@@ -81,6 +81,13 @@ impl SimLog {
         self.end() - self.trimmed_before.lock().saturating_sub(1)
     }
 
+    /// How many it held just after its last trim, unless that was before `since`.
+    pub(crate) fn left_by_trim(&self, since: Duration) -> Option<u64> {
+        let (position, at) = self.last_trim();
+        let end = self.records.lock().partition_point(|record| record.at <= at) as Position;
+        (at >= since).then(|| end - position.saturating_sub(1))
+    }
+
     /// Their size.
     pub(crate) fn bytes(&self) -> u64 {
         let untrimmed = self.untrimmed() as usize;
