@@ -20,6 +20,9 @@ use crate::operator;
 use crate::setup::{other_programs, pick};
 use crate::stream::Write;
 
+/// From this seed on, each sure crack has one seed to itself, so that meeting all of them is not left to chance.
+const FIRST_SEED_WITH_ONE_CRACK: u64 = 40;
+
 /// A program fails, in any of its methods and on some workers or all. It is switched off for every replica while the
 /// others go on, stays off through restarts, goes off again if it is switched on too soon, and is exact once mended.
 pub(crate) async fn failing_program(load: &Load) -> Verdict {
@@ -127,8 +130,8 @@ async fn fail_and_mend(load: &Load) -> Verdict {
     // A crack on one worker, or in a method that is seldom called, may never be met. A sure one follows it.
     let some = [all.clone(), cluster.workers_of(0), vec![all[rng.usize(..all.len())]]][rng.usize(..3)].clone();
     let first = if rng.bool() { pick(&mut rng, Brittle::SURE_CRACKS) } else { pick(&mut rng, Brittle::OTHER_CRACKS) };
-    // The first seeds have one sure crack each, so that meeting all of them is not left to chance.
-    let only = Brittle::SURE_CRACKS.get(world.run_number.load(Ordering::Relaxed) as usize).copied();
+    let turn = world.run_number.load(Ordering::Relaxed).checked_sub(FIRST_SEED_WITH_ONE_CRACK);
+    let only = turn.and_then(|turn| Brittle::SURE_CRACKS.get(turn as usize).copied());
     let first = only.unwrap_or(first);
     crack(cluster, &some, Some(first));
     if rng.bool() {
