@@ -23,12 +23,21 @@ async fn result(cluster: &Cluster, id: u64, program: &str) -> Value {
 
 #[tokio::test]
 async fn five_algorithms_are_read_exported_and_verified_before_and_after_a_recovery() {
-    let cluster =
-        start(&["--workers", "3", "--programs", "wcc,bfs:source=2,sssp:source=2,lcc,kcore", "--repairs=false"]).await;
+    read_five_algorithms(false).await;
+}
+
+#[tokio::test]
+async fn five_algorithms_are_read_exported_and_verified_before_and_after_a_refill() {
+    read_five_algorithms(true).await;
+}
+
+async fn read_five_algorithms(has_repairs: bool) {
+    let repairs = format!("--repairs={has_repairs}");
+    let cluster = start(&["--workers", "3", "--programs", "wcc,bfs:source=2,sssp:source=2,lcc,kcore", &repairs]).await;
     apply(&cluster, "calls", &test_vector()).await;
     for is_recovered in [false, true] {
         if is_recovered {
-            recover_from_a_kill(&cluster, "worker-1").await;
+            outlast_a_kill(&cluster, "worker-1", has_repairs).await;
         }
         assert_eq!(result(&cluster, 7, "bfs").await, json!({"depth": 5}));
         assert_eq!(result(&cluster, 7, "sssp").await, json!({"distance": 15}));

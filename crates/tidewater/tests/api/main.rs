@@ -129,6 +129,24 @@ async fn recover_from_a_kill(cluster: &Cluster, name: &str) {
     }
 }
 
+/// The same under default settings, with which the lost share is refilled in the same epoch.
+async fn refill_after_a_kill(cluster: &Cluster, name: &str) {
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
+    let status = async || client.status(Wanted::LATEST).await.unwrap().value;
+    let workers = cluster.nodes().iter().filter(|node| node.role == "worker").count() as u64;
+    eventually("every worker to be protected", async || status().await.repairs.protected_workers == workers).await;
+    let (before, worker) = (status().await, cluster.node(name));
+    worker.kill();
+    cluster.successor(&worker);
+    eventually("the refill", async || status().await.repairs.completed > before.repairs.completed).await;
+    assert_eq!(status().await.epoch, before.epoch);
+}
+
+/// Whichever of those the cluster was started for.
+async fn outlast_a_kill(cluster: &Cluster, name: &str, has_repairs: bool) {
+    if has_repairs { refill_after_a_kill(cluster, name).await } else { recover_from_a_kill(cluster, name).await }
+}
+
 async fn eventually(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
     let polling = async {
         while !is_so().await {

@@ -119,6 +119,27 @@ async fn a_pin_that_a_recovery_has_ended_is_gone_and_not_worth_trying_again() {
 }
 
 #[tokio::test]
+async fn after_a_refill_a_pin_is_whole_or_gone() {
+    let cluster = start(&["--workers", "2"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    let pinned = post(&cluster, "/v1/pins", "", "").await.json();
+    let pin = pinned["pin"].as_str().unwrap();
+    let export = async |table: &str| get(&cluster, &format!("/v1/export/{table}?pin={pin}")).await;
+    let mut before = Vec::new();
+    for table in ["edges", "subscribers", "rings"] {
+        before.push((table, export(table).await.text().to_owned()));
+    }
+    apply(&cluster, "b", &[insert(20, 21, 1, 0), Change::Unflag(1)]).await;
+    refill_after_a_kill(&cluster, "worker-1").await;
+    for (table, rows) in before {
+        match export(table).await {
+            reply if reply.status == 200 => assert_eq!(reply.text(), rows),
+            reply => reply.assert_refused(410, "make a new pin"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_export_that_loses_its_worker_does_not_look_complete() {
     let cluster = start(&["--workers", "1"]).await;
     // Far more than all the buffers between the worker and this client can hold.

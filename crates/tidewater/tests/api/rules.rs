@@ -86,6 +86,16 @@ fn calls(src: u64, callees: std::ops::Range<u64>, time: u32) -> Vec<Change> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_alert_outlasts_dips_and_restarts_and_closes_for_a_mark_its_until_or_a_quiet_day() {
+    follow_alerts(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alert_outlasts_a_refill() {
+    follow_alerts(true).await;
+}
+
+async fn follow_alerts(has_repairs: bool) {
+    let repairs = format!("--repairs={has_repairs}");
     let cluster = start(&[
         "--workers",
         "2",
@@ -95,7 +105,7 @@ async fn an_alert_outlasts_dips_and_restarts_and_closes_for_a_mark_its_until_or_
         "7d",
         "--until",
         "2024-04-01",
-        "--repairs=false",
+        &repairs,
     ])
     .await;
     let when = "out_degree >= 3 AND in_degree <> 1 AND NOT cleared";
@@ -132,7 +142,7 @@ async fn an_alert_outlasts_dips_and_restarts_and_closes_for_a_mark_its_until_or_
     webhook.expect(2, Some("until"));
 
     // The flagged number still matches, and a catch-up must not raise it again.
-    recover_from_a_kill(&cluster, "worker-1").await;
+    outlast_a_kill(&cluster, "worker-1", has_repairs).await;
     old("third", calls(3, 100..103, MARCH)).await;
     let third = std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
     assert_eq!([&third["id"], &third["alert_state"]], [&json!(3), &json!("open")]);

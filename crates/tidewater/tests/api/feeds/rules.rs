@@ -4,8 +4,18 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rules_feed_names_its_rule_and_sends_every_match_at_first_and_after_a_gap() {
+    follow_a_rule(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rules_feed_sends_every_match_after_the_gap_of_a_refill() {
+    follow_a_rule(true).await;
+}
+
+async fn follow_a_rule(has_repairs: bool) {
+    let repairs = format!("--repairs={has_repairs}");
     let kafka = Kafka::start();
-    let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud", "--repairs=false"]).await;
+    let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud", &repairs]).await;
     kafka.create("alerts", 1).await;
     let reader = kafka.reader("alerts");
     let next = async || serde_json::from_slice::<Value>(reader().await.payload().unwrap()).unwrap();
@@ -39,7 +49,7 @@ async fn a_rules_feed_names_its_rule_and_sends_every_match_at_first_and_after_a_
             assert_eq!(record, expected);
         }
     };
-    recover_from_a_kill(&cluster, "worker-1").await;
+    outlast_a_kill(&cluster, "worker-1", has_repairs).await;
     assert_catches_up("marked").await;
     // A second rule has a group of its own, and so no place.
     let _second = feed("other");
