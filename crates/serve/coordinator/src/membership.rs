@@ -275,6 +275,10 @@ impl Membership {
         {
             return Decision::Wait;
         }
+        // This must not begin the wait anew: coordinators that take turns would never get to its end.
+        if is_needed && now < self.awake_from && self.repairer(pool, state, now).is_some() {
+            return Decision::Wait;
+        }
         self.waiting_since = now;
         self.short_since = None;
         let resizer = Resizer::new(pool, state, now);
@@ -301,9 +305,6 @@ impl Membership {
         }
         if !is_needed && let Plan::Repair(repair) = self.repair_of_sickness(pool, state, &members, now) {
             return self.repair(repair.amendment, now);
-        }
-        if now < self.awake_from && self.repairer(pool, state, now).is_some() {
-            return Decision::Wait;
         }
         self.best_offer = None;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }

@@ -215,9 +215,16 @@ pub(crate) async fn lost_majority(load: &Load) -> Verdict {
     warm_up(load).await?;
     let mut workers = cluster.workers();
     workers.swap_remove(world.rng().usize(..workers.len()));
+    let frozen = Vec::from_iter(workers.iter().map(|&node| name(node)));
     let noticing = async {
-        let epoch = world.within(2 * FAILURE_TIMEOUT, cluster.next_epoch()).await;
-        require!("noticed", epoch.is_some(), "no epoch was claimed within two failure timeouts");
+        // By a new epoch, or by a refill if one of two is lost and there is a spare.
+        let leaving_out = async {
+            while cluster.control().members().any(|member| frozen.contains(&member.name)) {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let noticed = world.within(2 * FAILURE_TIMEOUT, leaving_out).await;
+        require!("noticed", noticed.is_some(), "they were not left out within two failure timeouts");
         progress(load, GATEWAYS[0]).await.map(drop)
     };
     load.during(Fault::Freeze(workers).during(cluster, noticing)).await?;
