@@ -307,8 +307,13 @@ impl<'a> Roster<'a> {
         });
 
         // A stand-in that a repair has made the leader keeps its place, since it could leave only with a new epoch.
-        let epoch = self.state.replica(self.pool.replica()).epoch.as_ref();
+        // If that repair fails, it has nothing, and the worker that it stands in for may be back with the share on its disk.
+        let replica = self.state.replica(self.pool.replica());
+        let epoch = replica.epoch.as_ref();
+        let is_failing = self.pool.troubles(replica).next().is_some()
+            || self.members().iter().any(|member| self.pool.detector().has_restarted(member));
         let leader = epoch.filter(|epoch| epoch.term.last_repair > 0).map(|epoch| epoch.member(epoch.leader()));
+        let leader = leader.filter(|leader| !(is_failing && replica.is_joining(leader)));
         if let Some(leader) = stand_ins.extract_if(.., |member| Some(*member) == leader).next() {
             if chosen.len() >= self.wanted()
                 && let Some(idle) = chosen.iter().rposition(|member| !at_work.contains(&*member.name))
