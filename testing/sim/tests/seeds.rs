@@ -568,7 +568,7 @@ fn a_replica_that_is_down_blocks_no_skip_and_follows_it_when_it_returns() {
 #[test]
 fn a_program_that_fails_is_switched_off_once_and_the_others_go_on() {
     let cracks = ["new", "schema", "start", "step", "finish", "totals", "group", "row", "misfit"];
-    passes(Scenario::FailingProgram, 40 + cracks.len() as u64, &cracks);
+    passes(Scenario::FailingProgram, 49, &cracks);
     passes(Scenario::FailingShadow, 10, &[]);
 }
 
