@@ -27,3 +27,26 @@
 
 No write or read was refused. In the quiet run the slowest update was in the stream's first second.
 [On a quieter day](../where-the-time-goes.md#on-one-quiet-machine) the old build's freshness was 147 to 221 ms at p50, and 405 to 671 at p99.
+
+## Failures, a surge and screenings
+
+This is `b281567d`. **Each scene ran once, and the host was busy:** the cores waited 99 to 132 core-seconds for it in each 43 to 50 s.
+Each command is `tidewater bench --window 7d --programs suspicion --bulk --settle 1 --seed 73020 --coordinators 5`, with these options:
+
+- **Two replicas:** `--fields --subscribers 1000000 --replicas 2 --spares 1 --workers 4 --threads 2 --writers 8 --rate 100000 --duration 20 --faults kill:worker@3,freeze:log-leader@9+3,kill:log-follower@16 --verify sampled --samples 1`
+- **A lone replica:** `--subscribers 5000000 --workers 20 --threads 1 --spares 1 --writers 8 --rate 200000 --reads 20000 --duration 12 --faults kill:worker-9@4 --verify none`
+- **A surge:** `--fields --subscribers 1000000 --workers 2 --threads 11 --writers 16 --rate 1500000 --duration 8 --verify none`
+- **Screenings:** `--fields --subscribers 1000000 --workers 2 --threads 4 --writers 8 --rate 200000 --reads 200000 --screenings 1 --duration 8 --verify none`
+
+| Times are p50 / p99 / worst, in ms | Two replicas | A lone replica | A surge | Screenings |
+|---|--:|--:|--:|--:|
+| Thousands of updates a second | 97 | 190 | 861 | 164 |
+| Freshness | 149 / 634 / 837 | 322 / 4,084 / 4,164 | 9,527 / 13,484 / 13,591 | 2,572 / 4,428 / 4,489 |
+| Acknowledgement | 22 / 74 / 261 | 14 / 55 / 85 | 94 / 327 / 383 | 41 / 292 / 432 |
+| Read | 2 / 14 / 43 | 2 / 21 / 59 | 4 / 19 / 36 | 24 / 202 / 1,055 |
+| Workers' CPU, µs an update | 75 | 41 | 6.7 | 18 |
+| Coordinators' cores | 1.5 | 1.6 | 1.6 | 1.1 |
+| Gateways' cores | 1.1 | 4.6 | 1.4 | 7.0 |
+| Verified | Checksum and one sample | No | No | No; 502 screenings equalled their homes' answers |
+
+No write or read was refused. With two replicas, the worst delay was 836 ms around the killed worker, 481 around the frozen leader of the log, and 457 around the killed follower. The lone replica was fresh again after 5.3 s.
