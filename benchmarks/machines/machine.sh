@@ -4,7 +4,7 @@
 #
 #   machine.sh start      start whatever belongs here; run it again after a crash, or on a replacement of the same name
 #   machine.sh watch      note every second how busy this machine is, in watch.csv among the logs
-#   machine.sh ready      succeed if every replica is in step and placed, and any one zone could be lost
+#   machine.sh ready      succeed if every replica is in step, placed and saved, and any one zone could be lost
 #   machine.sh load ...   load this machine's slice of a graph, given `tidewater bench`'s workload options
 #   machine.sh send ...   on a machine with the role `load`: send its share of a run, given `tidewater bench`'s options
 #   machine.sh urls       print the gateways, for --url
@@ -129,6 +129,7 @@ ready)
 import json, sys
 status = json.load(sys.stdin)
 unready = [it["out_of_step"] or "placing" for it in status["replicas"] if it["placing"] or not it["in_step"]]
+unready += ["saving a base" for it in status["replicas"] if it["protected_workers"] < it["worker_count"]]
 sys.exit("; ".join(unready + [harm for zone in status["zones"] for harm in zone["harms"]]) or None)'
     ;;
 load)
