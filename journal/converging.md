@@ -2,7 +2,7 @@
 
 Every program had a fixed number of rounds. Components, shortest paths and core numbers could each be written in fifteen lines, but too few rounds
 was silently wrong, and each spare round cost every slot a value and every superstep an exchange. Triangles could not be written at all.
-[docs/algorithms.md](../docs/algorithms.md) says what came of this, and `crates/engine/src/compute/converging/` and `triangles/` are the code (`8f82c73`).
+[docs/algorithms.md](../docs/tasks/algorithms.md) says what came of this, and `crates/engine/src/compute/converging/` and `triangles/` are the code (`8f82c73`).
 
 All figures here are for 1M subscribers, 7.5M edges and eight workers, on a machine with a load average of 80 to 190 on 32 cores. So they are user CPU
 in milliseconds, and even that differed by up to a half between two runs of the same thing. Latencies are left out.

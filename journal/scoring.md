@@ -1,6 +1,6 @@
 # Choosing the fraud score
 
-[docs/scoring.md](../docs/scoring.md) has the definition. It was chosen before the engine was written, with a throwaway prototype that
+[docs/scoring.md](../docs/reference/scoring.md) has the definition. It was chosen before the engine was written, with a throwaway prototype that
 is not in this repository. All figures here are that prototype's, on synthetic graphs of 1M subscribers with 200 planted rings. No real
 calls were to be had.
 
@@ -24,7 +24,7 @@ graph marked * were never used for tuning.
 
 The chosen score is the steadiest, and needs only a few local rounds; Leiden looks at the whole graph, so it cannot be kept exact by local work. It loses
 to Leiden on faint rings and cold callers, and **fails on mass callers**, where every other family of methods does better. They need a signal of their
-own, which was not built. That is one of the [blind spots](../docs/scoring.md#blind-spots).
+own, which was not built. That is one of the [blind spots](../docs/reference/scoring.md#blind-spots).
 
 ## What failed
 

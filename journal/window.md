@@ -8,7 +8,7 @@ apart weighed 61 under a window of a week, where two were in it. So weights, and
 No check could see this, since the reference and both audits implemented the same rule faithfully. The benchmark hid it too: its edges
 left by `expire` rows, and a real feed sends none.
 
-[The new rule](../docs/api.md#the-window) ends each call by itself, at the first turn of its caller that is a window later. An edge then needs
+[The new rule](../docs/reference/api.md#the-window) ends each call by itself, at the first turn of its caller that is a window later. An edge then needs
 at most eight counts and no exact time.
 
 ## What follows from the rule

@@ -1,4 +1,4 @@
-// Takes the pictures in docs/. Those of rings need only the dev build: npm run screenshot
+// Takes the pictures in docs/images/. Those of rings need only the dev build: npm run screenshot
 // That of the cluster needs a running `tidewater demo`: npm run screenshot -- http://127.0.0.1:7400
 
 import { launch, VIEWPORT } from "./browser";
@@ -13,7 +13,7 @@ async function take(name: string) {
   await page.mouse.move(0, 0);
   // The drawing is sharpened a moment after it has stopped moving, and nothing says when.
   await page.waitForTimeout(2000);
-  await page.screenshot({ path: `../docs/${name}.png` });
+  await page.screenshot({ path: `../docs/images/${name}.png` });
 }
 
 if (process.argv[2]) {

@@ -14,7 +14,7 @@ A file was known by its first row alone.
 The cluster keeps [the hash of each version and a sample of rows](../files-and-imports.md#knowing-a-file). A file that has only grown adds its new rows, and one that
 shares many rows in any other way is refused.
 
-This narrows the kind, and does not remove it. Equal rows may be different calls, so a small overlap passes, and counts twice. [The guide](../../docs/imports.md) lists
+This narrows the kind, and does not remove it. Equal rows may be different calls, so a small overlap passes, and counts twice. [The guide](../../docs/tasks/import.md) lists
 what escapes, and [that stays open](small-overlap-counts-twice.md).
 
 ## Test

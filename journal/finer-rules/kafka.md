@@ -83,7 +83,7 @@ Likewise `--lead-anyway` starts a controller that waits for an absent one, at th
 ### If Tidewater does not run your Kafka
 
 **Never bring a broker back under its old id with an empty disk, or with one restored from a copy.** Kafka may elect it,
-and the other replicas then erase their records to match. Tidewater then halts, until [`tidewater rebuild`](../../docs/backups.md#rebuilding-the-logs) has made new logs from the coordinators' copies.
+and the other replicas then erase their records to match. Tidewater then halts, until [`tidewater rebuild`](../../docs/operating/backups.md#rebuilding-the-logs) has made new logs from the coordinators' copies.
 
 With Kafka's own tools, for a **broker**:
 
@@ -150,7 +150,7 @@ names are in the filer's database, which needs the same care.
 The topic must exist. Each record, like the one above, is one insert. For records that are lines of CSV, name the columns: `--csv caller,callee,cell,began`.
 The topic may be compressed in any of Kafka's ways. JSON may have a schema registry's frame, but Avro and Protobuf are not read.
 
-The options for fields, numbers and times are [those of files](../../docs/files.md), except that a record without a `time` has Kafka's timestamp.
+The options for fields, numbers and times are [those of files](../../docs/reference/files.md), except that a record without a `time` has Kafka's timestamp.
 A topic that a feed makes has Kafka's default number of replicas, or one on each broker if there are too few.
 
 **Each call applies exactly once.** It has one id, which is the source `kafka:TOPIC:PARTITION` and its offset, so reading it again

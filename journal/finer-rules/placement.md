@@ -16,7 +16,7 @@ and [the journal](../planning.md) has the measurements. Up to 128 workers, plann
 - The import must declare at least 10,000 rows, and have two million that are neither repeats nor outside the window. Migration places a smaller one in seconds.
 - **No new result shows until the import has been placed and loaded.** The leader waits until the importer says that it has ended, or has
   sent nothing new for 20 s. So give all files to one `tidewater import`, and start a stream afterwards. Migration places whatever comes later.
-- With a `memory_limit`, gateways [hold back](../../docs/api.md) an import once [its graph would fill the workers](workers.md#memory), so only that much of it is placed beforehand.
+- With a `memory_limit`, gateways [hold back](../../docs/reference/api.md) an import once [its graph would fill the workers](workers.md#memory), so only that much of it is placed beforehand.
 - No worker is left out for being slow meanwhile, since a new epoch would begin the import again. One that fails is replaced as usual.
 
 ## A graph that is far from placed is planned

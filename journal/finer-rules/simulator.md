@@ -53,9 +53,9 @@ cargo xtask mutants "shipped twice"                              # only those wi
 - **`cut-off-feed`** resumes a feed on a gateway that has been cut off from the control log while the cluster went down to one replica and up again. In **`unread-promotion`** it misses a promotion.
 - **`switching-feed`** harms each replica in turn after a rush of writes, and fails `masked` if a feed of alerts has a gap. Wherever there are replicas,
   `told` holds the feed to the reference at every cutoff of any replica, outside its gaps. **`lagging-replica`** makes the replica that lags the quickest to answer a pin or a restarted gateway.
-- **`calm-suspicion`** and **`storm-suspicion`** are `calm` and `storm` with [the learned score](../../docs/suspicion.md) as the first program.
+- **`calm-suspicion`** and **`storm-suspicion`** are `calm` and `storm` with [the learned score](../../docs/tasks/train.md) as the first program.
 - **`calm-converging`** and **`storm-converging`** are the same with `wcc`, `bfs`, `sssp`, `lcc` and `kcore`. The searches often have limits that they reach, and `exact` holds every read to whether they have converged.
-- **`calm-fields`, `storm-fields` and `waiting-fields`** give calls [fields](../../docs/fields.md), and hold every byte of every activity against the reference.
+- **`calm-fields`, `storm-fields` and `waiting-fields`** give calls [fields](../../docs/tasks/call-fields.md), and hold every byte of every activity against the reference.
 - **`import-storm`** is a storm in which even tiny imports are previewed and placed before they are loaded, so that faults strike there too.
 - **`returning-machine`** harms one machine after another, with recoveries that take 12 s, and brings its workers back one by one. It fails `recoveries` if
   a harm costs more than one epoch, or its end more than one, or any at all once a spare has taken the machine's place.

@@ -82,7 +82,7 @@ A stray record in the control log is passed over with a warning. One that anothe
 These were tried on one machine, with the store in a folder. Once there is room again the cluster goes on by itself, with nothing lost.
 
 - **The log's.** Even an idle gateway says `degraded`. Writes get a 503 that says so, whether the disk refuses a write or a sync. Supersteps stop too, since each is declared in the log. Scores and rings are
-  still served from the last one (on Kafka, only to reads that [bring a floor](../../docs/api.md#reading)), while exports and investigations wait up to two minutes for a new one and then fail.
+  still served from the last one (on Kafka, only to reads that [bring a floor](../../docs/reference/api.md#reading)), while exports and investigations wait up to two minutes for a new one and then fail.
 - **The store's.** Writes and reads go on, and `tidewater status` says that checkpoints are refused. Old ones are deleted only once a newer one is whole, so
   a full store does not empty itself: make it larger, and never delete from it by hand. A store in a folder counts as full
   while a twentieth of its disk, or 256 MiB, is still free.
@@ -145,7 +145,7 @@ So keep the old ones running until writes are taken again: without them the new 
 
 If the logs go back together with every witness within reach, [nothing can tell](../../docs/fault-model.md#nothing-survives): that is also how one returns to a cold copy. A witness that returns before the log is trimmed still halts the cluster.
 Superstep numbers rise even then, because an epoch that starts alone numbers them from the present in microseconds, by the median of its workers' clocks. They stay below 2^53.
-A writer can tell too, [by the header of its acknowledgement](../../docs/api.md#checking-that-a-write-is-still-there).
+A writer can tell too, [by the header of its acknowledgement](../../docs/reference/api.md#checking-that-a-write-is-still-there).
 
 ## Trimming
 

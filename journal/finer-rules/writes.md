@@ -8,9 +8,9 @@
 |---|---|
 | `source`, `seq` | Together, the update's id: the sender's name, of 1 to 64 characters from `A-Za-z0-9._:-`, and a u64 that it chooses. An id applies once, for ever. Numbers may come in any order, [with gaps](#sources). |
 | `op` | `insert` adds `weight` calls to the edge `src -> dst`. `expire` removes it, with all its calls. `flag` marks `src` as known fraud, and `clear` as known to be honest, which `fraud` treats as unflagged. Each replaces the other, and `unflag` removes either. With `_if_unmarked`, `_if_flagged` or `_if_cleared` at its end, each of the three applies only if `src` is in that state at that point of the log: `unflag_if_cleared` never removes a flag. The commands take that as `--only-if`. A cleared number without edges is remembered, but is no subscriber. |
-| `src`, `dst` | The caller and the callee: any u64, or [a phone number](../../docs/files.md#numbers), which in JSON is a string. With a region, digits that a file would read as another subscriber or a filler are refused, unless the graph has that id or it is written `id:N`. An insert with `src == dst` has no effect. |
+| `src`, `dst` | The caller and the callee: any u64, or [a phone number](../../docs/reference/files.md#numbers), which in JSON is a string. With a region, digits that a file would read as another subscriber or a filler are refused, unless the graph has that id or it is written `id:N`. An insert with `src == dst` has no effect. |
 | `weight` | For an insert only: 1 to 2^32-1, by default 1. Sums saturate. |
-| `duration`, `kind`, `answered`, `imei`, `cell` | Optional, for an insert of one call. See [call fields](../../docs/fields.md). |
+| `duration`, `kind`, `answered`, `imei`, `cell` | Optional, for an insert of one call. See [call fields](../../docs/tasks/call-fields.md). |
 | `time` | Unix seconds below 2^32, by default now. A cluster with a window refuses times that are [too far ahead](#time). |
 
 With `?reason=TEXT`, the [audit log](#security-and-operations) keeps that text with each flag, clear and unflag of the batch. It is one line of up to 500 bytes,
@@ -34,7 +34,7 @@ The status then has `stream_time_advanced`, until an insert overtakes that time.
 
 ### Imports
 
-`tidewater import` loads [files](../../docs/imports.md). A loader of your own can use the same requests, which need the role `writer`.
+`tidewater import` loads [files](../../docs/tasks/import.md). A loader of your own can use the same requests, which need the role `writer`.
 
 | | |
 |---|---|
@@ -65,7 +65,7 @@ status and the metrics.
 **A source belongs to the first token that writes it,** and others get 403, admins too. The owner is the token's name, so a
 new token of the same name carries on. A token's first write of a source waits for the workers, which takes up to a superstep.
 An analyst may take only reserved sources and those named for its token, such as `rae` and `rae.desk` for the token `rae`, so that it cannot use up a switch's ids.
-The sources of [a feed](../../docs/feeds.md) are refused to all other writers. So each of their writes under a name that begins with `kafka:` waits for the workers, and such names are best left to feeds.
+The sources of [a feed](../../docs/tasks/stream.md) are refused to all other writers. So each of their writes under a name that begins with `kafka:` waits for the workers, and such names are best left to feeds.
 
 A token's sources together may have a million gaps, or `gaps_per_source` if that is more. Beyond that it gets 422 for any write that would open another.
 
@@ -98,12 +98,12 @@ Stream time never goes back, so a cluster with a window guards it against wrong 
 | 422 | A time is ahead of the present by over a tenth of the window, or over an hour, or over five minutes if `recent` runs | Correct the sender's clock |
 | `late` in the acknowledgement, and `tidewater_gateway_late_inserts_total` | So many inserts, at least, had already left the window, and have no effect | The same |
 | `early` in the acknowledgement, and `waiting_calls` in the status and the metrics | Calls are [far ahead of stream time](#leaps), as one live call is during a replay. They are durable, but no read has them yet | None while more calls come. Otherwise run `tidewater confirm-time` if their dates are right, or expire their edges |
-| `position_before_leap` in the status | A leap has ended over a third of the graph. The graph before it is kept until both stream time and real time have gone on for a window | If the dates were wrong, [restore](../../docs/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
+| `position_before_leap` in the status | A leap has ended over a third of the graph. The graph before it is kept until both stream time and real time have gone on for a window | If the dates were wrong, [restore](../../docs/operating/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
 | 503 for live calls, and no `present` in the status | The [clocks](#clocks) are in doubt | Correct the `wrong_clocks`, and start the workers. If the date is right, run `tidewater confirm-time` |
 
 ### Leaps
 
-[The manual](../../docs/api.md#leaps) has the rule. Calls are counted by seventieths of the window. One that is over a tenth of the window ahead is judged at the end of its batch, when waiting calls count, earliest first, for as long as the rule allows.
+[The manual](../../docs/reference/api.md#leaps) has the rule. Calls are counted by seventieths of the window. One that is over a tenth of the window ahead is judged at the end of its batch, when waiting calls count, earliest first, for as long as the rule allows.
 
 A call that is dated beyond the present, by clocks that have since been corrected, goes on waiting. An `expire` removes its edge's waiting calls too.
 

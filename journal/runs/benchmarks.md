@@ -10,10 +10,10 @@ a window, gets only calls. The graph starts as the last eight days of them, and 
 2001 onwards: a week is about 16 calls a subscriber. The graph stays at about 7.5 edges a subscriber, half of them called on several
 days, and the report gives both figures. Such runs are verified like any other.
 
-[Placement](../../docs/placement.md) and [the comparison with differential dataflow](../peers.md) have their own pages.
+[Placement](../../docs/concepts/placement.md) and [the comparison with differential dataflow](../peers.md) have their own pages.
 `benchmarks/placement/run.py --seed 201 --build-seconds 50` draws this plot from the first:
 
-![Cut over time for hash, frozen, xDGP, Spinner and Tidewater, against KaMinPar](../../docs/placement-cut.svg)
+![Cut over time for hash, frozen, xDGP, Spinner and Tidewater, against KaMinPar](../../docs/images/placement-cut.svg)
 
 ## One machine
 
@@ -165,7 +165,7 @@ To see what [the budgets](../finer-rules/writes.md#budgets) leave of them, compa
 
 The aim is that freshness p99 at most doubles. It has not been measured on a quiet machine, and on an overloaded one it was missed ([the runs](../budgets.md)).
 
-`benchmarks/queries DIR` times [queries](../../docs/queries.md) on a loaded cluster. Those too have [been measured](../queries.md#measurements) only on an overloaded machine.
+`benchmarks/queries DIR` times [queries](../../docs/tasks/query.md) on a loaded cluster. Those too have [been measured](../queries.md#measurements) only on an overloaded machine.
 
 ### Recovery: `recovery.sh`
 

@@ -26,7 +26,7 @@ Five things cost more than an ordinary update.
 - **`lcc` counts every triangle,** so 1,000 numbers that all call each other cost it about 20 s of CPU. Keep these programs out of the fraud score's cluster if strangers can shape its graph.
 - **A hub whose own value changes tells all its neighbours.** A hub's new contact does not cause that by itself.
 
-Programs in one cluster share its supersteps, so the slowest sets everyone's freshness. [The guide](../../docs/writing-a-program.md) says how to give a heavy one a cluster of its own.
+Programs in one cluster share its supersteps, so the slowest sets everyone's freshness. [The guide](../../docs/tasks/write-a-program.md) says how to give a heavy one a cluster of its own.
 A cluster that runs none of these does no work for them and holds nothing for them.
 
 ## What a heavy program does to the others
@@ -48,7 +48,7 @@ Measure yours with `hops bench --subscribers 200000 --rate 20000 --programs frau
 ### Giving it a cluster of its own
 
 A second cluster takes the same calls, and nothing that happens there delays the first. It costs a second copy of the graph. Give it its own log and store, and
-have a [feed](../../docs/feeds.md) read your topic of calls for each:
+have a [feed](../../docs/tasks/stream.md) read your topic of calls for each:
 
 ```sh
 hops up --dir score --port 7400 --programs suspicion &
@@ -60,5 +60,5 @@ hops feed calls --kafka kafka://ash:9092 --topic calls --url http://127.0.0.1:84
 The second feed needs a `--group` of its own, or the two would share the partitions and each cluster would get only some of the calls. Flags do not come through that
 topic, so send them to both. The two clusters' supersteps and positions have nothing to do with each other.
 
-If the topic no longer has all the calls that count, start the second cluster from [a backup](../../docs/backups.md#restoring) of the first, with `--restore BACKUP --programs distance,kcore`.
+If the topic no longer has all the calls that count, start the second cluster from [a backup](../../docs/operating/backups.md#restoring) of the first, with `--restore BACKUP --programs distance,kcore`.
 Its feed then goes on from where the backup ends.

@@ -1,6 +1,6 @@
 # Status
 
-Every target, as met, missed or not measured. [benchmarks.md](benchmarks.md) and [placement.md](../../docs/placement.md) have the runs.
+Every target, as met, missed or not measured. [benchmarks.md](benchmarks.md) and [placement.md](../../docs/concepts/placement.md) have the runs.
 
 **No figure for time, CPU or memory has been measured on the present code.** The fixes of [many bugs](../bugs/README.md) have since added work: a put in the store for each write and each superstep, and an exchange and an append for each superstep.
 On one machine with a folder as the store, the puts alone [doubled the time to acknowledge a write](../bugs/young-write-vanishes.md), from 5 to 10 ms, and [took a write from 11 to 20 ms to show](../bugs/short-rollback.md).
@@ -29,7 +29,7 @@ Unless they name `8c285ae`, the figures under Faults, Sick nodes, Placement and 
 | A thin stream takes two thirds of the CPU, at a p99 under 100 ms | Was met | [A tenth, at 93 to 94 ms](../exchanges.md#at-the-full-sizes-again), and barriers are 11% of the bytes |
 | At 200,000 updates a second on that small graph, freshness no worse than `15e7778`'s | Missed | [p99 121 to 189 ms against 66 to 89](../exchanges.md#at-the-full-sizes-again), and a median of 38 to 43 against 25 to 31, for half the CPU |
 | Gateways take no more CPU than `1638789`'s | Missed | [1.34 to 1.43 times as much](benchmarks.md#against-earlier-commits). The median and p99 of freshness were better in all three pairs |
-| `suspicion` finds 75% and 15% of rings with and without a flag, and 85% and 65% once trained from flags | Missed on most kinds of network | [The figures](../../docs/suspicion.md#how-well-it-does) |
+| `suspicion` finds 75% and 15% of rings with and without a flag, and 85% and 65% once trained from flags | Missed on most kinds of network | [The figures](../../docs/tasks/train.md#how-well-it-does) |
 | An average precision of 0.4 on real calls, from a tenth of their fraud as flags | Met | 0.42 to 0.45 among labelled subscribers |
 | No shape of calls costs `suspicion` ten times `fraud`'s CPU | Missed for two kinds | [15 times](../score-cost.md#costly-shapes) for an edge that comes and goes in a clique of 32, and 12 for a number whose contacts are all busy. Cliques that cross a threshold cost up to 10 |
 | Two replicas of the full size on at most 14 machines, for ten minutes at a freshness p99 of 500 ms | Was met, in one run, with no spare | [222 ms](benchmarks.md#two-replicas-of-the-full-size), and 1.3 s at worst. The aim of 12 machines is missed |
@@ -46,7 +46,7 @@ Unless they name `8c285ae`, the figures under Faults, Sick nodes, Placement and 
 | A program that never returns is switched off by itself | Not built | It stops all results until [an operator switches it off](../finer-rules/workers.md#when-a-program-fails) |
 | Catching panics costs the shipped programs nothing | Was met at run time | Their instructions are within the 3% by which runs differ. The executable's code is 16% larger, and one first build took 23% more CPU |
 | One call in a unit test finds a program's mistakes, and shows a small case | Met | [All 15 that were planted](../testing-programs.md), in at most 8 steps |
-| A guide from an empty crate to a running cluster | Met | [It](../../docs/writing-a-program.md) was followed from a crate outside the repository, and so was its recipe for a second cluster |
+| A guide from an empty crate to a running cluster | Met | [It](../../docs/tasks/write-a-program.md) was followed from a crate outside the repository, and so was its recipe for a second cluster |
 
 ## Faults
 
@@ -132,7 +132,7 @@ The comparisons are of [one seed at 1M subscribers](../converging.md#against-dif
 - **A recovery can wait for the store,** for ten seconds at a time, or until it returns if the log is trimmed and no checkpoint can be read without it. With the store frozen, workers wiped and then disks full, scores stood still for 54 s.
 - **On a trimmed log,** `verify` takes the oldest kept checkpoint on trust, and the loss of the control log leaves only the last backup. Data from before the present formats cannot be read.
 - **Kafka on a starved machine.** Its short time limits can keep it from starting, and [one stall of four minutes](../kafka.md#a-stall-that-is-not-explained) in a test is not explained.
-- **Crafted graphs delay every program of a cluster** that runs one which converges or counts triangles, and without `memory_limit` nothing bounds them. Give those [a cluster of their own](../../docs/writing-a-program.md).
+- **Crafted graphs delay every program of a cluster** that runs one which converges or counts triangles, and without `memory_limit` nothing bounds them. Give those [a cluster of their own](../../docs/tasks/write-a-program.md).
 - **Dependencies** have been checked for licences, but not for known vulnerabilities.
 - **Untried:** the Dockerfile, Kubernetes and systemd files; the dashboard in Grafana itself; real call data.
 

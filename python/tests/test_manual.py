@@ -42,7 +42,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
         [FIRST],
     ]
 
-    page = (Path(__file__).parents[2] / "docs/queries.md").read_text(encoding="utf-8")
+    page = (Path(__file__).parents[2] / "docs/tasks/query.md").read_text(encoding="utf-8")
     questions = re.findall(r"^-- (.*)\n([^;]*;)", page, re.MULTILINE)
     for (question, sql), expected in zip(questions, first_columns, strict=True):
         assert [row[0] for row in client.query(sql).rows] == expected, question

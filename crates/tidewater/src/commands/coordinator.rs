@@ -125,7 +125,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     if let LogPlace::Folder(folder) = &place {
         tracing::warn!(
             "every copy of the log is in {}, and none in a coordinator's `dir`: it survives crashes, but not the loss of \
-             that disk. See docs/log.md for more copies",
+             that disk. See docs/operating/log.md for more copies",
             folder.display()
         );
     }

@@ -101,7 +101,7 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
         refuse_exposure(
             &Security { insecure, ..Security::default() },
             address,
-            Some("TLS and a login (see docs/kafka.md)"),
+            Some("TLS and a login (see docs/operating/kafka.md)"),
         )?;
     }
     let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
