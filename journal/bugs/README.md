@@ -536,3 +536,4 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A replica with wrong results is served until the next comparison](wrong-replica-is-served-until-the-next-comparison.md)
 - [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)
 - [A write that was under a second old vanished unnoticed if the update log went back](young-write-vanishes.md)
+- [One stray row of a file ended a replay](stray-row-ends-a-replay.md)

@@ -243,6 +243,25 @@ async fn a_live_call_ends_no_replay_that_was_given_no_end_until_an_operator_says
 }
 
 #[tokio::test]
+async fn a_stray_row_of_a_file_ends_no_replay_unless_it_is_imported_by_itself() {
+    let cluster = start(&OPTIONS[..2]).await;
+    let mut kept = 0;
+    // The first comes to an empty cluster, and the last is no live call.
+    for (way, callee, rows, stray) in
+        [(Way::File, 1, 2, now()), (Way::BulkFile, 2, 500, now()), (Way::File, 3, 20, START + 200 * DAY)]
+    {
+        let said = send(&cluster, way, callee, &[&[stray], &week()[..rows]].concat()).await.unwrap_err();
+        assert!(said.contains("would end every call of the replay") && said.contains("line 2"), "{said}");
+        kept += rows;
+        assert_eq!(edges(&cluster).await.len(), kept);
+    }
+    let said = run(&cluster, &["import", "calls-3"]).unwrap_err();
+    assert!(said.contains("nothing was imported") && said.contains("--rejects"), "{said}");
+    send(&cluster, Way::File, 4, &[now()]).await.unwrap();
+    assert_eq!(edges(&cluster).await.len(), 1);
+}
+
+#[tokio::test]
 async fn a_replay_that_catches_up_goes_on_with_live_calls_by_itself() {
     let cluster = start(&OPTIONS[..2]).await;
     for (callee, days) in (1..).zip([40, 20, 11, 5, 0]) {

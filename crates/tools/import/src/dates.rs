@@ -86,10 +86,8 @@ impl fmt::Display for DoubtfulEnd {
     }
 }
 
-/// The latest time up to `time_max` that a row has, and whether a few wrong dates may be what has taken it there.
-pub fn latest_row(files: &[CheckedFile], window: Window, time_max: Time) -> Result<(Time, Option<DoubtfulEnd>)> {
-    let grain = window.length().div_ceil(100);
-    // For each grain of time: how many rows it has, and the latest of their times.
+/// For each stretch of `grain` seconds up to `time_max`: how many rows it has, and the latest of their times.
+fn count_by_time(files: &[CheckedFile], grain: Time, time_max: Time) -> Result<BTreeMap<Time, (u64, Time)>> {
     let mut grains = BTreeMap::<Time, (u64, Time)>::new();
     for file in files {
         file.read_batches(|batch| {
@@ -100,6 +98,45 @@ pub fn latest_row(files: &[CheckedFile], window: Window, time_max: Time) -> Resu
             Ok(())
         })?;
     }
+    Ok(grains)
+}
+
+/// Where a replay that was given no end must stop, if a few of these rows are dated over a window after all the others
+/// and the cluster's `edges`. They would end every call of it.
+pub fn end_before_strays(files: &[CheckedFile], bounds: Bounds, edges: u64) -> Result<Option<Time>> {
+    let (window, times) = (bounds.window.length(), || files.iter().filter_map(|file| file.summary().times));
+    let mut reached = times().map(|(earliest, _)| earliest).min().unwrap_or(0).max(bounds.stream_time);
+    let may_skip_a_window = times().any(|(_, latest)| latest.saturating_sub(reached) > window);
+    if !(bounds.take_old_calls && bounds.is_now && may_skip_a_window) {
+        return Ok(None);
+    }
+    let (mut before, mut after) = (0, files.iter().map(|file| file.summary().rows).sum::<u64>());
+    for (rows, latest) in count_by_time(files, window.div_ceil(100), Time::MAX)?.into_values() {
+        // A history may have gaps, so only one that leads to the present is doubted without many calls against it.
+        let is_live = bounds.until.saturating_sub(latest) < window;
+        let are_few = after < before && (is_live || before + edges >= TELLING_CALLS_MIN.max(10 * after));
+        if latest.saturating_sub(reached) > window && are_few {
+            return Ok(Some(reached));
+        }
+        (before, after, reached) = (before + rows, after - rows, reached.max(latest));
+    }
+    Ok(None)
+}
+
+/// What to say of a row at this time, which is after that `end` of a replay.
+pub fn explain_stray(time: Time, end: Time) -> String {
+    format!(
+        "dated {}, and would end every call of the replay that reaches {}. If that date is right, import the other rows \
+         first, and then such rows as a file of their own",
+        date(time),
+        date(end)
+    )
+}
+
+/// The latest time up to `time_max` that a row has, and whether a few wrong dates may be what has taken it there.
+pub fn latest_row(files: &[CheckedFile], window: Window, time_max: Time) -> Result<(Time, Option<DoubtfulEnd>)> {
+    let grain = window.length().div_ceil(100);
+    let grains = count_by_time(files, grain, time_max)?;
     let rows_up_to = |end: Time| -> u64 {
         grains.range(end.saturating_sub(window.length()) / grain..=end / grain).map(|(_, (rows, _))| rows).sum()
     };

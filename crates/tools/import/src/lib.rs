@@ -176,10 +176,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let prepare = async {
         let known = KnownFiles::read(&client, 0).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
-        if let Some(early) = describe_early(&files, rules.bounds) {
+        let probes = Probes::of(known.files());
+        let mut early = describe_early(&files, rules.bounds);
+        if let Some(bounds) = rules.bounds
+            && let Some(end) = block_in_place(|| dates::end_before_strays(&files, bounds, status.edges))?
+        {
+            let end_replay = |rules: &mut Rules| rules.bounds = Some(Bounds { until: end, lead: 0, ..bounds });
+            files = block_in_place(|| for_each(files, |file| file.check_again(end_replay, &probes)))?;
+            early = dates::describe_early(&files, |latest| dates::explain_stray(latest, end));
+        }
+        if let Some(early) = &early {
             ensure!(keeps_rejects, "{early}\nOtherwise mend the dates, or set bad rows aside with --rejects FILE");
         }
-        let probes = Probes::of(known.files());
         files = block_in_place(|| for_each(files, |file| dates::without_once_early(file, &probes)))?;
         block_in_place(|| earlier::recognise(&client, &mut files, &known, equal_rows, reindex))?;
         rules.bounds.iter().try_for_each(|&bounds| dates::ensure_not_all_old(&files, &known, bounds))?;
@@ -188,9 +196,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ensure!(!is_all_cut_off, "no row is dated before the time of --before");
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         let lost = lost_contents::find_in_released(&client, &known, &files).await?;
-        anyhow::Ok((known, files, lost))
+        anyhow::Ok((known, files, early, lost))
     };
-    let (known, mut files, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
+    let (known, mut files, early, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
     for file in &files {
         let convention = file.summary().convention.map(|convention| convention.describe().into());
         for note in skipped_lines_note(file.summary().lines_skipped).into_iter().chain(convention) {
@@ -219,8 +227,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         println!("Results show them from superstep {superstep} on, after {:.1} s.", began.elapsed().as_secs_f64());
     }
     let left_out = files.iter().flat_map(|file| file.left_out(rejects.as_deref()));
-    let left_out =
-        Vec::from_iter(left_out.chain(describe_early(&files, rules.bounds)).chain(lost).chain(contents_left_out));
+    let left_out = Vec::from_iter(left_out.chain(early).chain(lost).chain(contents_left_out));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
 
