@@ -1,10 +1,7 @@
 //! `tidewater completions`: a script that teaches a shell the command line.
 
 use anyhow::Result;
-use clap::CommandFactory;
 use clap_complete::Shell;
-
-use crate::CommandLine;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -14,7 +11,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(arguments.shell, &mut CommandLine::command(), "tidewater", &mut script);
+    clap_complete::generate(arguments.shell, &mut crate::command_line(), "tidewater", &mut script);
     println!("{}", String::from_utf8(script)?.trim_end());
     Ok(())
 }

@@ -38,6 +38,7 @@ mod up;
 mod worker;
 
 use anyhow::{Context, Result};
+use tidewater_command::help::Heading;
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
@@ -45,6 +46,17 @@ use tidewater_node::seat::folder::{KEEPER_COMMAND, keep_seat};
 use tidewater_offline::{model, run, train};
 use tokio::runtime::{Builder, Runtime};
 use {tidewater_backup as backup, tidewater_import as import, tidewater_snapshots as past, tidewater_verify as verify};
+
+/// How the help and the manual list the commands.
+pub const HEADINGS: &[Heading] = &[
+    ("Everyday commands", "demo up import feed status get explain rings flag query export backup"),
+    ("Investigating", "clear unflag mark review rule evidence case snapshot history threshold"),
+    ("Scores and programs", "train model shadow program run"),
+    ("Deploying", "init coordinator worker gateway certificates token"),
+    ("Operating", "advance retire sources migration verify checksum"),
+    ("Recovering", "restore rebuild convert skip trust"),
+    ("Other tools", "simulate bench judge kafka completions"),
+];
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]

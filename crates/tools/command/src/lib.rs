@@ -8,6 +8,7 @@ pub mod call_fields;
 pub mod connection;
 pub mod fatal;
 pub mod fields;
+pub mod help;
 pub mod inputs;
 pub mod output;
 pub mod preview;
