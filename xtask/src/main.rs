@@ -41,6 +41,8 @@ enum Task {
     Lint,
     /// Make only those checks of `lint` that compile nothing
     Tidy,
+    /// Write the manual's pages on commands, settings, routes and metrics anew, from the binary
+    Reference,
     /// Check the web console, and test it in a browser
     Console,
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
@@ -87,6 +89,7 @@ fn run() -> Result<()> {
         Task::Install => install::missing_tools(&shell),
         Task::Lint => lint(&shell),
         Task::Tidy => tidy(&shell),
+        Task::Reference => rust_tests::write_reference(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
         Task::OpenBugs { all } => open_bugs::run(&shell, all),

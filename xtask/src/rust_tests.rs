@@ -28,6 +28,11 @@ pub fn timed(shell: &Shell) -> Result<()> {
     nextest(shell, "timed")
 }
 
+/// Has the test that the manual's reference is current write it instead.
+pub fn write_reference(shell: &Shell) -> Result<()> {
+    Ok(cmd!(shell, "cargo test --workspace --locked --test manual").env("WRITE_REFERENCE", "1").run()?)
+}
+
 fn nextest(shell: &Shell, profile: &str) -> Result<()> {
     let nextest = cmd!(shell, "cargo nextest run --workspace --locked --profile {profile}");
     Ok(nextest.env("TIDEWATER_POST_MORTEMS", shell.current_dir().join(POST_MORTEMS)).run()?)

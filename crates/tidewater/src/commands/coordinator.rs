@@ -191,7 +191,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         gauge(registry, "coordinator_collection_failing", "1 while it is active and can collect nothing", failing);
         let (size, free) = disk.size_and_free();
         gauge(registry, "coordinator_disk_bytes", "The size of the disk that has its `dir`", size);
-        gauge(registry, "coordinator_disk_free_bytes", "How much of that disk is free", free);
+        gauge(registry, "coordinator_disk_free_bytes", "The free room on the disk that has its `dir`", free);
         let of_seat = Seat::describe(folder.as_ref().map_or(seat.as_slice(), FolderHost::seats), registry);
         idleness.with(|it| it.clone()).map_or(of_seat.and(readiness), Err)
     });

@@ -67,7 +67,11 @@ impl Figures {
     /// Adds the figures of a feed of calls, as they are now.
     pub fn describe_calls(&self, registry: &mut Registry) {
         registry.register("feed_records", "Records read from the topic", self.records.clone());
-        registry.register("feed_dead_letters", "Those that were set aside", self.dead_letters.clone());
+        registry.register(
+            "feed_dead_letters",
+            "Records that were set aside as dead letters",
+            self.dead_letters.clone(),
+        );
         registry.register("feed_old_calls", "Calls left out as older than the window", self.old_calls.clone());
         registry.register(
             "feed_imported_calls",

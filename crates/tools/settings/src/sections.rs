@@ -31,7 +31,7 @@ pub struct Cluster {
     /// The cluster's name. Nodes refuse peers that have another [default: tidewater]
     #[arg(id = "cluster", long, value_name = "NAME", env = "TIDEWATER_CLUSTER")]
     pub name: Option<Written<Name>>,
-    /// Where all the coordinators listen
+    /// Where all the coordinators listen, in the same order for every node
     #[arg(long, env = "TIDEWATER_COORDINATORS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub coordinators: Option<Vec<Written<Endpoint>>>,
     /// Leave it out, and each coordinator keeps a copy of the log in its `dir`. Give replicated://LABEL for new logs beside
@@ -82,14 +82,15 @@ pub struct Engine {
     /// direct, grid (in two legs), relays (in three) or auto (by their number) [default: auto]
     #[arg(long, env = "TIDEWATER_ROUTE", value_parser = by_name::<Route>)]
     pub route: Option<Route>,
-    /// Whether a lone replica goes on without lost workers in place. It costs some CPU and memory [default: true]
+    /// Whether only a lost worker's share is loaded again, and not the whole graph. It costs some CPU, memory and disk
+    /// [default: true]
     #[arg(long, env = "TIDEWATER_REPAIRS", value_name = "BOOL")]
     pub repairs: Option<bool>,
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]
     #[arg(long, env = "TIDEWATER_CHECKPOINT_INTERVAL", value_name = "DURATION")]
     pub checkpoint_interval: Option<Written<Period>>,
     /// Delete updates once a checkpoint this old holds them, or never. The store then has the only copy
-    /// [default: 1h with the local log or with Amazon S3 across zones, and otherwise never]
+    /// [default: 1h if the log is on one disk or the store is Amazon S3 across zones, and otherwise never]
     #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
     pub trim_after: Option<Written<TrimAfter>>,
     /// The gaps in its ids from which a source may open no more. Under 20000 counts as that [default: 100000]
@@ -276,7 +277,7 @@ pub struct Coordinator {
     /// Nodes with the same machine name have one vote between them on what the store holds [default: host name]
     #[arg(long, env = "TIDEWATER_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
-    /// This coordinator's own disk, for its copy of the recent logs. Keep it over restarts
+    /// This coordinator's own disk, for its copy of the log. Keep it over restarts
     /// [default: a folder named after its cluster and address, in $STATE_DIRECTORY or else the working directory]
     #[arg(long, env = "TIDEWATER_COORDINATOR_DIR")]
     pub dir: Option<PathBuf>,

@@ -52,7 +52,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("last_backup_timestamp_seconds", "When the last backup was finished, or 0 if none was", backup_time.into());
     let (checkpoint_cutoff, checkpoint_age) = metrics.checkpoint();
     gauge("checkpoint_cutoff", "The last position of the log that a checkpoint holds", checkpoint_cutoff as f64);
-    gauge("checkpoint_age_seconds", "How long updates have waited for one", checkpoint_age.as_secs_f64());
+    gauge("checkpoint_age_seconds", "How long updates have waited for a checkpoint", checkpoint_age.as_secs_f64());
     gauge(
         "gateway_tokens_faulty",
         "1 while the file of tokens has a bad line or cannot be read",
@@ -77,7 +77,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
         gauge("stream_time_leapt", "1 while the graph from before an earlier release's leap is kept", is_held.into());
         let differences = reader.control().read(|state| state.refused_epochs().len());
         gauge("result_differences", "Epochs whose results have differed from another replica's", differences as f64);
-        gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
+        gauge("wrong_clocks", "Nodes whose clocks differ from the agreed time", reader.wrong_clocks().len() as f64);
     }
     let (present, states) = (health::state(&cluster.health()), Family::<[(&str, &str); 1], Gauge>::default());
     for state in tidewater_api::State::ALL {
@@ -106,21 +106,21 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
     let largest = mebibytes().max().unwrap_or(0);
     for (name, help, value) in [
         ("superstep", "The newest completed superstep", stamp.superstep as f64),
-        ("cutoff", "Its cutoff", stamp.cutoff as f64),
-        ("superstep_seconds", "How long it took", summary.duration.as_secs_f64()),
+        ("cutoff", "The cutoff of the newest completed superstep", stamp.cutoff as f64),
+        ("superstep_seconds", "How long the newest completed superstep took", summary.duration.as_secs_f64()),
         ("workers", "Workers that share the graph", summary.workers.len() as f64),
-        ("draining_workers", "Those that are giving up their shares", layout.epoch.term.draining.len() as f64),
+        ("draining_workers", "Workers that are giving up their shares", layout.epoch.term.draining.len() as f64),
         ("vertices", "Vertices in the graph", stamp.vertices as f64),
         ("edges", "Directed edges in the graph", summary.edges() as f64),
         ("sources", "The sources that there have been", summary.sources.count as f64),
-        ("source_gaps", "The gaps in their ids", summary.sources.gaps as f64),
-        ("sources_over_budget", "Those that may open no more gaps", summary.sources.over_budget.len() as f64),
+        ("source_gaps", "The gaps in all sources' ids", summary.sources.gaps as f64),
+        ("sources_over_budget", "Sources that may open no more gaps", summary.sources.over_budget.len() as f64),
         ("cut_ratio", "The share of edges whose ends are on different workers", summary.cut()),
         ("imbalance_ratio", "The heaviest worker's load over the mean", summary.imbalance()),
         ("resident_bytes", "The memory of all workers", (mebibytes().sum::<u64>() << 20) as f64),
         ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
         ("stream_time_seconds", "The time from which the window is counted", summary.stream_time.time.into()),
-        ("stream_time_advanced", "1 if full memory has moved it on", summary.stream_time.is_advanced.into()),
+        ("stream_time_advanced", "1 if full memory has moved stream time on", summary.stream_time.is_advanced.into()),
         (
             "waiting_calls",
             "Calls that an earlier release left too far ahead of stream time to count",
@@ -128,7 +128,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
         ),
         (
             "protected_workers",
-            "Workers of whose partitions the others hold a whole copy",
+            "Workers whose loss could be repaired without a recovery",
             summary.protected_workers as f64,
         ),
     ] {
@@ -154,8 +154,8 @@ fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
     gauge("replica_disputed", "1 for each replica whose results have differed from another's", |it| it.disputed.into());
     gauge("replica_cutoff", "The cutoff of each replica's newest completed superstep", |it| it.cutoff as f64);
     gauge("replica_epoch", "Each replica's newest epoch", |it| it.epoch as f64);
-    gauge("replica_workers", "How many workers that has", |it| it.worker_count as f64);
-    gauge("replica_resident_bytes", "The memory that they use", |it| it.resident_bytes as f64);
+    gauge("replica_workers", "How many workers each replica has", |it| it.worker_count as f64);
+    gauge("replica_resident_bytes", "The memory of each replica's workers", |it| it.resident_bytes as f64);
     gauge("replica_cut_ratio", "The share of edges whose ends are on different workers", |it| it.cut);
     let supersteps = Family::<[(&str, usize); 1], Counter>::default();
     replicas.iter().for_each(|it| _ = supersteps.get_or_create(&[("replica", it.replica)]).inc_by(it.supersteps));
@@ -166,7 +166,7 @@ fn describe_log(registry: &mut Registry, log: Option<LogStatus>) {
     let mut count = |name, help, count: usize| registry.register(name, help, ConstGauge::new(count as f64));
     let (seats, at_work) = log.as_ref().map_or((0, 0), |log| (log.seats.len(), log.seats_at_work));
     count("log_seats", "The coordinators that keep a copy of a replicated log", seats);
-    count("log_seats_at_work", "Those that take new records", at_work);
+    count("log_seats_at_work", "Coordinators whose copy of the log takes new records", at_work);
     let Some(log) = log else { return };
     count("log_copies", "On how many disks a write is before it is acknowledged", log.copies);
     let mut gauge = |name, help, figure: fn(&SeatStatus) -> i64| {
@@ -200,7 +200,11 @@ fn label(name: &str) -> String {
 fn describe_workers(registry: &mut Registry, state: &ControlState) {
     let repairs = state.repairs();
     registry.register("repairs", "Losses of workers that were repaired in place", ConstCounter::new(repairs.completed));
-    registry.register("repair_fallbacks", "Those that took a new epoch", ConstCounter::new(repairs.fallbacks));
+    registry.register(
+        "repair_fallbacks",
+        "Losses of workers that took a recovery instead",
+        ConstCounter::new(repairs.fallbacks),
+    );
     let sick = state.worker_statuses().values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
     registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
     for (name, help, workers) in [

@@ -44,7 +44,7 @@ impl Metrics {
         registry.register("request_seconds", "Time until the head of the answer", requests.clone());
         registry.register("updates", "Updates acknowledged, retries included", updates.clone());
         let late_inserts = Counter::default();
-        registry.register("late_inserts", "Those that had already left the window", late_inserts.clone());
+        registry.register("late_inserts", "Inserts that had already left the window", late_inserts.clone());
         let too_late_for_rules = Counter::default();
         let help = "Calls that had ended over an hour before stream time, so that no rule on recent saw them";
         registry.register("too_late_for_rules", help, too_late_for_rules.clone());

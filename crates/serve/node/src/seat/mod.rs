@@ -119,7 +119,7 @@ impl Seat {
         let position = logs.iter().map(|[updates, _]| updates.committed).max().unwrap_or(0);
         gauge(registry, "coordinator_log_leads", "How many of the two logs it leads", sum(|it| it.is_in_office.into()));
         gauge(registry, "coordinator_log_terms", "Counts the elections of both logs", sum(|it| it.term));
-        gauge(registry, "coordinator_log_bytes", "The size of its copy of both", sum(|it| it.bytes));
+        gauge(registry, "coordinator_log_bytes", "The size of its copy of both logs", sum(|it| it.bytes));
         gauge(registry, "coordinator_log_position", "The last update that it knows to be durable", position);
         seats.iter().find_map(Self::trouble).map_or(Ok(()), Err)
     }
