@@ -1,4 +1,4 @@
-# NOT TRIED on a Kubernetes cluster. See ../README.md.
+# NOT TRIED on a Kubernetes cluster. See docs/operating/deploy.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [coordinators.yaml, workers/replica-0, workers/replica-1, workers/spare, workers/budget.yaml, gateways.yaml]

@@ -1,4 +1,4 @@
-# Alerts for one cluster, whose gateways are scraped as the job `tidewater`. docs/operating/troubleshooting.md says what to do about each.
+# Alerts for one cluster, whose gateways are scraped as the job `tidewater`. docs/operating/alerts.md says what to do about each.
 # Workers and coordinators are scraped as the job `tidewater-nodes`, and feeds as `tidewater-feeds`.
 #
 # Every gateway reports the whole cluster's figures, so these take the greatest and never the sum.

@@ -78,7 +78,7 @@ def cluster(start: Callable[..., Cluster]) -> Cluster:
 
 @pytest.fixture
 def client(cluster: Cluster) -> tidewater.Client:
-    """A client of a cluster that holds the test vector of docs/scoring.md."""
+    """A client of a cluster that holds the test vector of docs/reference/scoring.md."""
     client = cluster.client()
     first_ring = [(1, 2, 4), (2, 1, 1), (2, 3, 2), (3, 1, 1), (1, 4, 3), (3, 4, 1)]
     calls = [*first_ring, (4, 5, 1), (5, 6, 9), (6, 7, 2), (7, 5, 1)]

@@ -1,4 +1,4 @@
-"""The questions in the manual's page on queries."""
+"""The questions in the manual's pages on queries and rules."""
 
 import re
 import time
@@ -10,6 +10,7 @@ from conftest import Cluster
 
 from tidewater import Alerts, Insert
 
+TASKS = Path(__file__).parents[2] / "docs/tasks"
 NOW, DAY = int(time.time()), 86_400
 RING = FIRST, SECOND, THIRD = 447400123456, 447400123457, 447400123458
 FAR, PREMIUM = 447400123999, 37120912345
@@ -42,7 +43,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
         [FIRST],
     ]
 
-    page = (Path(__file__).parents[2] / "docs/tasks/query.md").read_text(encoding="utf-8")
+    page = (TASKS / "query.md").read_text(encoding="utf-8")
     questions = re.findall(r"^-- (.*)\n([^;]*;)", page, re.MULTILINE)
     for (question, sql), expected in zip(questions, first_columns, strict=True):
         assert [row[0] for row in client.query(sql).rows] == expected, question
@@ -50,7 +51,7 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
     [[time_of_use]] = client.query(f"SELECT DISTINCT time_min FROM links WHERE subscriber = {SECOND}").rows
     assert NOW - 4 * DAY < time_of_use <= NOW - 3 * DAY
 
-    [rule] = re.findall(r"--when '([^']*)'", page)
+    [rule] = re.findall(r"wangiri --when '([^']*)'", (TASKS / "rules.md").read_text(encoding="utf-8"))
     events = client.alerts_where(rule)
     client.write(Insert(FAR, callee, time=NOW, duration=0) for callee in range(200))
     told = next(event for event in events if isinstance(event, Alerts))

@@ -1,4 +1,5 @@
-//! Every relative link in a Markdown file must lead to a file, and to a heading in it if it names one.
+//! Every relative link in a Markdown file must lead to a file, and to a heading in it if it names one. So must
+//! every page of the manual that code or a message names.
 
 use std::path::Path;
 
@@ -17,6 +18,12 @@ pub fn check(shell: &Shell) -> Result<()> {
             if !shell.path_exists(&target) || !(anchor.is_empty() || shell.read_file(&target).is_ok_and(has_anchor)) {
                 broken.push(format!("{}: {link}", page.display()));
             }
+        }
+    }
+    let page = r"\bdocs/[a-z/-]+\.md";
+    for mention in cmd!(shell, "git grep -IoE {page} -- :!*.md").read()?.lines() {
+        if mention.rsplit_once(':').is_some_and(|(_, page)| !shell.path_exists(page)) {
+            broken.push(mention.into());
         }
     }
     ensure!(broken.is_empty(), "these links lead nowhere:\n{}", broken.join("\n"));

@@ -9,6 +9,7 @@ use xshell::Shell;
 use crate::{acceptance, parallel};
 
 const FOLDER: &str = "testing/open-bugs";
+const KNOWN_ISSUES: &str = "docs/known-issues.md";
 /// A script with this line may pass, or fail to set its scene, by luck.
 const TIMED: &str = "# Its outcome depends on timing.";
 /// A script with this line takes minutes, judges by time, or needs root.
@@ -24,11 +25,11 @@ fn scripts(shell: &Shell) -> Result<Vec<String>> {
     Ok(paths.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect())
 }
 
-/// Checks that the README's known issues link to every script.
+/// Checks that the page of known issues links to every script.
 pub fn check(shell: &Shell) -> Result<()> {
-    let (readme, mut unlisted) = (shell.read_file("README.md")?, scripts(shell)?);
-    unlisted.retain(|name| !readme.contains(&format!("({FOLDER}/{name})")));
-    ensure!(unlisted.is_empty(), "the README's known issues lack: {}", unlisted.join(", "));
+    let (page, mut unlisted) = (shell.read_file(KNOWN_ISSUES)?, scripts(shell)?);
+    unlisted.retain(|name| !page.contains(&format!("(../{FOLDER}/{name})")));
+    ensure!(unlisted.is_empty(), "{KNOWN_ISSUES} lacks: {}", unlisted.join(", "));
     Ok(())
 }
 

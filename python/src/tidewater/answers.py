@@ -1,4 +1,4 @@
-"""What reads are answered with. The terms are those of docs/scoring.md."""
+"""What reads are answered with. The terms are those of docs/reference/scoring.md."""
 
 from typing import Any
 
@@ -27,7 +27,7 @@ class Rows(Stamp, frozen=True):
 
 
 class Health(Struct, frozen=True):
-    """Whether results are keeping up. `state` is "running" if so, and docs/operations.md lists the others."""
+    """Whether results are keeping up. `state` is "running" if so, and docs/operating/monitoring.md lists the others."""
 
     state: str
     detail: str

@@ -1,4 +1,4 @@
-//! Callers' activities, as `docs/fields.md` defines them. Nothing is capped until they are read.
+//! Callers' activities, as `docs/reference/call-fields.md` defines them. Nothing is capped until they are read.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,4 @@
-//! The features of `suspicion` that come from the fields of calls, straight from `docs/scoring.md`.
+//! The features of `suspicion` that come from the fields of calls, straight from `docs/reference/scoring.md`.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! The learned score, straight from `docs/scoring.md` and a model's file.
+//! The learned score, straight from `docs/reference/scoring.md` and a model's file.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

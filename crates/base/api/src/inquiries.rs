@@ -1,6 +1,6 @@
 //! What analysts ask, to get from a number that looks odd to its ring and the reasons for its score.
 //!
-//! The terms are those of `docs/scoring.md`. Where a shape depends on the program it is a parameter, and the
+//! The terms are those of `docs/reference/scoring.md`. Where a shape depends on the program it is a parameter, and the
 //! default is `fraud`'s.
 
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The program `fraud`: communities, and scores that spread from flagged subscribers. `docs/scoring.md` defines it.
+//! The program `fraud`: communities, and scores that spread from flagged subscribers. `docs/reference/scoring.md` defines it.
 //!
 //! Neither the engine nor the gateway knows it. A binary registers it, as it would a user's program:
 //!

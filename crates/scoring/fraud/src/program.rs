@@ -1,4 +1,4 @@
-//! Communities and fraud-ring scores. `docs/scoring.md` is the definition.
+//! Communities and fraud-ring scores. `docs/reference/scoring.md` is the definition.
 //!
 //! Five rounds of label propagation find small circles, while three rounds spread *risk* from flagged subscribers. A
 //! sixth measures how much of each subscriber's calling stays in the circle. A circle with flagged members that keeps

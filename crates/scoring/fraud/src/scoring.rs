@@ -1,4 +1,4 @@
-//! The constants and formulas of `docs/scoring.md`, shared by the program and the explanation of its scores.
+//! The constants and formulas of `docs/reference/scoring.md`, shared by the program and the explanation of its scores.
 
 /// A subscriber with more contacts than this is a hub, and none of them is live.
 pub const HUB_DEGREE: usize = 1024;

@@ -1,4 +1,4 @@
-//! The learned score, `suspicion`. `docs/scoring.md` defines it.
+//! The learned score, `suspicion`. `docs/reference/scoring.md` defines it.
 //!
 //! In each of a few rounds, a subscriber counts features of its contacts and passes them through that round's trees.
 //! The trees are a [`Model`], which is fitted to a network's [`Evidence`]. Scoring uses whole numbers only,

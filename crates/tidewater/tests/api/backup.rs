@@ -1,4 +1,4 @@
-//! Both ways of backing up that docs/backups.md describes.
+//! Both ways of backing up that docs/operating/backups.md describes.
 
 use std::fs;
 

@@ -1,10 +1,10 @@
-//! A cluster that is sized by the figures in the guide to deploying does what the guide says.
+//! A cluster that is sized by the figures in the guide to sizing does what the guide says.
 
 use regex::Regex;
 
 use super::*;
 
-const GUIDE: &str = include_str!("../../../../deploy/README.md");
+const GUIDE: &str = include_str!("../../../../docs/operating/sizing.md");
 
 /// The number that the guide has at the group of this pattern.
 fn advised(pattern: &str) -> u64 {

@@ -1,7 +1,7 @@
 //! Real processes are harmed under load, and the checker judges what their clients sent and got.
 //!
 //! Each test is a list of harms. After most, it waits until the cluster has carried on, and at the end it asks for the
-//! verdict. docs/testing.md says how to run them.
+//! verdict. docs/internals/testing.md says how to run them.
 #![cfg(test)]
 #![cfg(target_os = "linux")]
 

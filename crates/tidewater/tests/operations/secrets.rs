@@ -104,7 +104,7 @@ fn the_samples_reach_the_log_by_mutual_tls_and_keep_their_secrets_private() {
     ] {
         assert!(!sample.contains("log = ") && sample.lines().any(|line| line.starts_with("node_certificate = ")));
     }
-    let steps = include_str!("../../../../deploy/README.md").lines().filter(|line| line.starts_with("    "));
+    let steps = include_str!("../../../../docs/operating/deploy.md").lines().filter(|line| line.starts_with("    "));
     let copies = Vec::from_iter(steps.filter(|line| line.contains("/etc/tidewater/environment")));
     assert!(!copies.is_empty() && copies.iter().all(|line| line.contains("install -m 600")), "{copies:?}");
 }

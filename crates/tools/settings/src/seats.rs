@@ -39,7 +39,7 @@ impl Cluster {
             Some(LogSpec::Folder(folder)) => Ok(LogPlace::Folder(folder.clone())),
             Some(LogSpec::Kafka(kafka)) => Err(fatal(anyhow!(
                 "the coordinators now keep the log, and `log` still names {kafka}. Stop every node, take `log` out, list \
-                 five coordinators, and move the records to them with `tidewater convert`; see docs/operating/log.md"
+                 five coordinators, and move the records to them with `tidewater convert`; see docs/operating/upgrading.md"
             ))),
         }
     }

@@ -1,4 +1,4 @@
-"""What each read should answer, as docs/api.md and /openapi.json describe it. `None` stands for a 404."""
+"""What each read should answer, as docs/reference/api.md and /openapi.json describe it. `None` stands for a 404."""
 
 import heapq
 from fractions import Fraction

@@ -1,4 +1,4 @@
-"""Communities, risks and scores, as docs/scoring.md defines them.
+"""Communities, risks and scores, as docs/reference/scoring.md defines them.
 
 Every read is judged, so the scores are needed at thousands of cutoffs. Each round is therefore worked out again only for
 the vertices whose inputs changed. A new `Scores` finds everything changed, which is the run from scratch.

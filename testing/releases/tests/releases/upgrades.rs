@@ -1,4 +1,4 @@
-//! Rolling upgrades between releases whose formats differ, and going back, as `docs/operations.md` describes them.
+//! Rolling upgrades between releases whose formats differ, and going back, as `docs/operating/upgrading.md` describes them.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
