@@ -1,5 +1,7 @@
 # Admission, and a memory limit that is a limit
 
+**Partly superseded by [admission-at-the-leader](admission-at-the-leader.md).**
+
 ## The problem
 
 Admission counted inserts, so everything else was free. An analyst's refused batches put 260 MB in the log in 7 s, because a claim was logged before each refusal.

@@ -1,5 +1,7 @@
 # Anchors: coordinators witness both logs
 
+**Partly superseded by [without-witnesses](without-witnesses.md).**
+
 The witnesses have since [been deleted](without-witnesses.md).
 
 ## The problem

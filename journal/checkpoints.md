@@ -1,5 +1,7 @@
 # Checkpoints and recovery
 
+**Partly superseded by [small-store](small-store.md).**
+
 ## The problem
 
 At full size the graph was about 65 GB when written out (one worker's base measured 110 MB; [it is now a third of that](recovery.md#the-48-seconds)), which takes minutes to store. With whole checkpoints only, a

@@ -1,5 +1,7 @@
 # Who keeps the three copies
 
+**Superseded by [replicated-log](replicated-log.md).**
+
 ## The problem
 
 An acknowledged update must be on three disks, all workers must agree on what a cutoff includes, and one coordinator at most may be obeyed.

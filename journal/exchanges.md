@@ -1,5 +1,7 @@
 # What a superstep and an update cost on the wire
 
+**Partly superseded by [superstep-size](superstep-size.md).**
+
 ## The problem
 
 At 20,000 updates a second, 16 workers ran 150 supersteps a second and used 15 cores. Four fifths of what they sent was frames that

@@ -1,5 +1,7 @@
 # Fencing a failed broker
 
+**Superseded by [replicated-log](replicated-log.md).**
+
 ## The problem
 
 Kafka acknowledges a record only once every replica in sync has it. So the loss of *any* broker, leader or not, stopped all writes and results until Kafka missed it.

@@ -1,5 +1,7 @@
 # The flat layout
 
+**Partly superseded by [lanes-store](lanes-store.md).**
+
 ## The problem
 
 An update of `suspicion` with a window took 13 to 20 µs of computing. It needs about 100 cache lines and four scorings, so the roofline is 1 to 1.7 µs. A prototype in flat arrays took 2 µs, on one worker, with no

@@ -1,5 +1,7 @@
 # Memory under churn
 
+**Partly superseded by [lanes-store](lanes-store.md).**
+
 On a small graph, memory [rose from 53 bytes an edge to 79](layout.md) as the window moved, and nobody knew why. Figures here are the workers' anonymous resident bytes an edge, from
 `benchmarks/machine/memory.py` with `fraud` and `--window 7d`. Half of the edges were called on several days. They are single runs of a development build on an overloaded machine.
 

@@ -1,5 +1,7 @@
 # A log that several processes share through a folder
 
+**Superseded by [one-kind-of-log](one-kind-of-log.md).**
+
 **The problem.** `tidewater up` must work with nothing installed, so its default log is a folder. Two gateways append
 updates; the lead worker, the coordinators and the gateways append control records; others follow both. Any of them may be
 killed or frozen at any moment, and the fault tests do exactly that.

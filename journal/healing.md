@@ -1,5 +1,7 @@
 # Healing calmly
 
+**Partly superseded by [ordering-refills](ordering-refills.md).**
+
 ## The problem
 
 The first run of two replicas at size (40M subscribers, 42 workers each on six machines) hid four harms from clients, but healed badly. Each worker that

@@ -1,5 +1,7 @@
 # The log on Kafka, and a Kafka that mends itself
 
+**Superseded by [replicated-log](replicated-log.md).**
+
 ## Latency
 
 Append-to-reader time is on the freshness path twice, once for each log. It was measured with

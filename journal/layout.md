@@ -1,5 +1,7 @@
 # A lean graph, and no peaks
 
+**Partly superseded by [lanes-store](lanes-store.md).**
+
 ## The problem
 
 Workers took 76 bytes an edge where 50 are allowed, and up to 1.8 times that while importing or recovering on fewer workers. The plan is for workers of 10M vertices, so

@@ -1,5 +1,7 @@
 # Making room on the witnesses' disks
 
+**Superseded by [without-witnesses](without-witnesses.md).**
+
 ## The problem
 
 A witness frees space after a checkpoint, which needs a superstep, which needs room on that witness. So [full disks stayed full](bugs/full-witnesses-never-make-room.md).

@@ -1,5 +1,7 @@
 # Mass callers
 
+**Partly superseded by [learning-from-nothing](learning-from-nothing.md).**
+
 ## The problem
 
 With [hubs scored](scoring-hubs.md), the built-in trees still took a lone caller who is never rung back from 603 to 411 at its 544th victim, which ended its alert in mid-attack.

@@ -1,5 +1,7 @@
 # Where a worker's bytes go
 
+**Partly superseded by [lanes-store](lanes-store.md).**
+
 This is the first pass. [layout](layout.md) has the present budget.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Pieces: a second copy of each partition, on other workers
 
+**Superseded by [refills](refills.md).**
+
 ## The problem
 
 A lost worker makes every worker reload, and results stand still for 6 s at 5M subscribers. To repair the epoch in place, many survivors must each have a part of the lost partition, exactly as of the last complete superstep.

@@ -1,5 +1,7 @@
 # Rebuilding logs from the witnesses
 
+**Partly superseded by [without-witnesses](without-witnesses.md).**
+
 ## The problem
 
 A Kafka that Tidewater does not run can [elect a broker with an old disk](bugs/foreign-kafka-elects-an-old-disk.md), and the other replicas then erase acknowledged records. No client has a say.

@@ -1,5 +1,7 @@
 # Repairing an epoch in place
 
+**Partly superseded by [refills](refills.md).**
+
 ## The problem
 
 A lost worker made every worker load a checkpoint and compute everything again. Results stood still for 5 to 10 s at 5M subscribers, and for 35 s or more at the full size, where losses are routine.

@@ -1,5 +1,7 @@
 # How letters get from every worker to every other
 
+**Partly superseded by [relays](relays.md).**
+
 ## The problem
 
 With 300M subscribers on 608 workers and 42 machines, a superstep took 0.6 s and the workers were busy for 5% of it. The rest

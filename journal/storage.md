@@ -1,5 +1,7 @@
 # How a partition lies in memory
 
+**Superseded by [lanes-store](lanes-store.md).**
+
 ## The problem
 
 A worker holds about 670,000 vertices and 7 million ties, which change in place hundreds or thousands of times a second.

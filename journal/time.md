@@ -1,5 +1,7 @@
 # Time and age
 
+**Partly superseded by [until](until.md).**
+
 Three defects had one cause: something that lasts, stream time or the wait before a trim, rested on one process's word. The audits
 missed them because every node and client that they ran shared one right clock, no run outlasted a coordinator's memory, and the one test of
 a full window sent a *new* batch with a later time, which a real writer never does. The simulator had no wall clock at all.

@@ -1,5 +1,7 @@
 # A score that travels, and learning from flags
 
+**Partly superseded by [learning-from-nothing](learning-from-nothing.md).**
+
 [The first learned score](suspicion.md) was good once it had been trained on a network's outcomes. As shipped it was little better than `fraud`, and training it from flags made it worse. A study
 traced the first to too few kinds of honest people in its training, and the second to calling every unflagged ring honest.
 

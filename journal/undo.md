@@ -1,5 +1,7 @@
 # Undoing a superstep, and computing adopted vertices
 
+**Superseded by [refills](refills.md).**
+
 ## The problem
 
 A repair finds the survivors anywhere in a migration or a superstep, each at its own await. All must go back to one superstep, and then compute the lost vertices without disturbing their own.

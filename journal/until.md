@@ -1,6 +1,6 @@
 # The window ends where an operator says
 
-This supersedes [leaps](leaps.md). [The manual](../docs/reference/api.md#time) states the rule.
+This supersedes [leaps](leaps.md). [The manual](../docs/concepts/time.md#where-the-window-ends) states the rule.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Values in the bits that differ, and a full run in slices
 
+**Partly superseded by [lanes-rounds](lanes-rounds.md).**
+
 ## The problem
 
 With `fraud` and a week's window, workers took about 70 bytes an edge where 50 were wanted, and about 30 of those were for computing. A slot had six values of ten bytes, and with

@@ -1,5 +1,7 @@
 # Who says where the log ends
 
+**Partly superseded by [without-witnesses](without-witnesses.md).**
+
 ## The problem
 
 Writes waited for a majority of the witnesses. Everything else asked one broker where the log ended, and a deposed broker goes on answering. Four kinds of fault gave a backup that exited 0 without acknowledged updates,

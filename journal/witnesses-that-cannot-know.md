@@ -1,5 +1,7 @@
 # A witness that cannot know does not vote
 
+**Partly superseded by [without-witnesses](without-witnesses.md).**
+
 ## The problem
 
 Six open bugs had one form. A node lacked some knowledge, and went on as if the answer were the usual one. Two had been [argued to be impossible](fault-model.md), by two histories that leave the same bytes.

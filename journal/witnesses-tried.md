@@ -1,5 +1,7 @@
 # The witnesses' new rules, tried by someone else
 
+**Superseded by [without-witnesses](without-witnesses.md).**
+
 [The rules](witnesses-that-cannot-know.md) make a coordinator wait where it used to guess. The risk of such a rule is that it waits for ever, so they were tried on real processes with default settings.
 Each trial read back every acknowledged write after each step.
 

@@ -1,5 +1,7 @@
 # The logs in three zones
 
+**Superseded by [hosting-the-log](hosting-the-log.md).**
+
 ## The problem
 
 Four copies in three zones put two in one, and three must be in sync. With those two brokers frozen, nothing was acknowledged until they thawed. Replacing a broker also ignored racks, and shrank a topic of five copies to four.

@@ -12,7 +12,7 @@ Once the log is trimmed, the store has the only other copy of that worker's shar
 
 ## What was tried
 
-Nothing was built. Where [a repair](../../docs/operating/operations.md#repairs) is possible it needs no store, and a worker that returns joins by a term, which needs none either. In the remaining cases no node of the replica has the data. Copying it from another replica would be a new protocol, and no help to a lone one.
+Nothing was built. Where [a repair](../../docs/operating/replicas.md#repairs) is possible it needs no store, and a worker that returns joins by a term, which needs none either. In the remaining cases no node of the replica has the data. Copying it from another replica would be a new protocol, and no help to a lone one.
 With `trim_after = "never"` the log stands in for the store.
 
 A returning worker that cannot join by a term also waits, if the present epoch has read from the store. That is meant: a new epoch for its sake would stop all results.

@@ -8,4 +8,4 @@
 
 **Fix.** Both come before the seal.
 
-**Test.** `a_rebuild_that_cannot_use_the_new_logs_leaves_the_cluster_running`.
+**Test.** `a_rebuild_that_is_refused_the_old_logs_or_the_new_ones_leaves_the_cluster_running`.

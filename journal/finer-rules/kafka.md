@@ -83,7 +83,7 @@ Likewise `--lead-anyway` starts a controller that waits for an absent one, at th
 ### If Tidewater does not run your Kafka
 
 **Never bring a broker back under its old id with an empty disk, or with one restored from a copy.** Kafka may elect it,
-and the other replicas then erase their records to match. Tidewater then halts, until [`tidewater rebuild`](../../docs/operating/backups.md#rebuilding-the-logs) has made new logs from the coordinators' copies.
+and the other replicas then erase their records to match. Tidewater then halts, until [`tidewater rebuild`](../../docs/operating/lost-logs.md#rebuilding-the-logs) has made new logs from the coordinators' copies.
 
 With Kafka's own tools, for a **broker**:
 

@@ -94,7 +94,7 @@ late for one, stops, or begins a new epoch. An idle cluster has no meetings, so 
   replica. An inquiry that is under way when its worker freezes waits a second, or up to 10 s if no updates come. Inserts are refused only if every replica that is in step has [full memory](#memory).
   With the local log, a node that freezes in the middle of an append holds up the others for a tenth of a second.
 - **Replicas share their cutoffs.** The quickest chooses each, and the others follow in turn, up to half a second behind. If it is lost, reads wait for that much more.
-  A feed of alerts goes on with another replica, with no gap, within [these limits](../../docs/reference/api.md#alerts).
+  A feed of alerts goes on with another replica, with no gap, within [these limits](../../docs/reference/alerts.md#the-gateways-stream).
 - **Replicas take turns.** The only serving replica in step takes in no new worker, keeps a retired or slow one, keeps its settings, does not become a
   shadow and refuses `verify --full-run`, until another is in step too. To force a change, restart one of its workers: a restart is never held back.
   A replica also stops moving vertices, for up to two minutes, as soon as no other keeps up with it.
@@ -215,7 +215,7 @@ takes over 80 ms and four times as long as they do. What most of them share is n
 
 `tidewater status` and `/v1/status` list every worker that is `left_out`, and every one that is `sick_at_work`, with the reason; the metrics
 `tidewater_worker_left_out` and `tidewater_worker_sick_at_work` say the same. The other reasons are `standby`, `retired`, `silent`,
-`foreign_store` for one whose store is not the cluster's, `other_build` for one whose [binary](../../docs/operating/operations.md#upgrading) is not that of the workers at work,
+`foreign_store` for one whose store is not the cluster's, `other_build` for one whose [binary](../../docs/operating/upgrading.md) is not that of the workers at work,
 `quarantined` for one that ended several epochs, and `duplicate_name`. Of several running workers with one name,
 the last to be heard is kept, and the others are listed under that reason as `NAME at ADDRESS`. Give them names of their own.
 
@@ -268,7 +268,7 @@ tidewater program on hops     # waits until it can be read, or says why it has f
 tidewater program off hops    # for one that is too slow or too large
 ```
 
-Mend the program, [roll out](../../docs/operating/operations.md#upgrading) the new binary, and then switch it on. With several replicas a [shadow](../../docs/operating/operations.md#trying-a-program-or-a-model) tries it first, so
+Mend the program, [roll out](../../docs/operating/upgrading.md) the new binary, and then switch it on. With several replicas a [shadow](../../docs/operating/changes.md#try-it-on-a-shadow) tries it first, so
 nobody waits even if it fails again; any other trial must end before that. With one replica each attempt costs a recovery, and a second if it fails.
 
 **On a shadow,** a failure halts that shadow and leaves the served program on. `tidewater shadow status` has the reason. If a release is on trial, `shadow stop` is refused

@@ -103,7 +103,7 @@ Stream time never goes back, so a cluster with a window guards it against wrong 
 
 ### Leaps
 
-[The manual](../../docs/reference/api.md#leaps) has the rule. Calls are counted by seventieths of the window. One that is over a tenth of the window ahead is judged at the end of its batch, when waiting calls count, earliest first, for as long as the rule allows.
+[The manual](../../docs/operating/upgrading.md#the-window-of-an-upgraded-cluster) has the rule. Calls are counted by seventieths of the window. One that is over a tenth of the window ahead is judged at the end of its batch, when waiting calls count, earliest first, for as long as the rule allows.
 
 A call that is dated beyond the present, by clocks that have since been corrected, goes on waiting. An `expire` removes its edge's waiting calls too.
 

@@ -18,7 +18,7 @@ Neither can cut the power, and the runs have graphs of some thousands of subscri
 ## The verdicts
 
 Of the 90 promises, 64 held and 26 are broken. Each verdict names the commit that it is for. Two more runs and the scenes held on `1d0cecd` too, and nothing was run on any later commit.
-A promise that an open [known issue](../../README.md#known-issues) breaks is marked as broken, however rare its fault.
+A promise that an open [known issue](../../docs/known-issues.md) breaks is marked as broken, however rare its fault.
 
 | On `2f9d59b` | |
 |---|---|
@@ -51,7 +51,7 @@ A promise that an open [known issue](../../README.md#known-issues) breaks is mar
 | P26 | Held | `2f9d59b` | In the runs. |
 | P27, P28, P46 | **Broken** | `1bc6d57f` | By a known issue that was listed later, and that this check did not try: a feed that reaches only two brokers, which are cut off together, stops until an operator restarts it. They held in the runs, in which no node ended by itself, and in their scenes, of which the largest hub's was not run. |
 | P29, P33 | **Broken** | `1bc6d57f` | While the controllers' syncs are slow they elect no leader, and the loss of one broker then stops writes, and reads without `min_superstep`. They held in the runs. |
-| P31 | **Broken** | `2f9d59b` | In a Kafka that Tidewater does not run, a broker on an old disk still erases the other replicas. [`tidewater rebuild`](../../docs/operating/backups.md#rebuilding-the-logs) is the way back, which this check did not try. In Tidewater's own it held, after the old and the empty leader too. |
+| P31 | **Broken** | `2f9d59b` | In a Kafka that Tidewater does not run, a broker on an old disk still erases the other replicas. [`tidewater rebuild`](../../docs/operating/lost-logs.md#rebuilding-the-logs) is the way back, which this check did not try. In Tidewater's own it held, after the old and the empty leader too. |
 | P34 | Held | `2f9d59b` | In the runs and in its scenes. |
 | P35 | **Broken** | `1bc6d57f` | One slow link between two workers is never noticed. It held in the runs and in its other scenes. |
 | P37 | **Broken** | `1bc6d57f` | As P9. And of two machines, one that has a copy of the store is not left out. |

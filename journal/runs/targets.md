@@ -29,7 +29,7 @@ Unless they name `8c285ae`, the figures under Faults, Sick nodes, Placement and 
 | A thin stream takes two thirds of the CPU, at a p99 under 100 ms | Was met | [A tenth, at 93 to 94 ms](../exchanges.md#at-the-full-sizes-again), and barriers are 11% of the bytes |
 | At 200,000 updates a second on that small graph, freshness no worse than `15e7778`'s | Missed | [p99 121 to 189 ms against 66 to 89](../exchanges.md#at-the-full-sizes-again), and a median of 38 to 43 against 25 to 31, for half the CPU |
 | Gateways take no more CPU than `1638789`'s | Missed | [1.34 to 1.43 times as much](benchmarks.md#against-earlier-commits). The median and p99 of freshness were better in all three pairs |
-| `suspicion` finds 75% and 15% of rings with and without a flag, and 85% and 65% once trained from flags | Missed on most kinds of network | [The figures](../../docs/tasks/train.md#how-well-it-does) |
+| `suspicion` finds 75% and 15% of rings with and without a flag, and 85% and 65% once trained from flags | Missed on most kinds of network | [The figures](../../docs/concepts/scores.md#how-well-it-does) |
 | An average precision of 0.4 on real calls, from a tenth of their fraud as flags | Met | 0.42 to 0.45 among labelled subscribers |
 | No shape of calls costs `suspicion` ten times `fraud`'s CPU | Missed for two kinds | [15 times](../score-cost.md#costly-shapes) for an edge that comes and goes in a clique of 32, and 12 for a number whose contacts are all busy. Cliques that cross a threshold cost up to 10 |
 | Two replicas of the full size on at most 14 machines, for ten minutes at a freshness p99 of 500 ms | Was met, in one run, with no spare | [222 ms](benchmarks.md#two-replicas-of-the-full-size), and 1.3 s at worst. The aim of 12 machines is missed |
@@ -52,8 +52,8 @@ Unless they name `8c285ae`, the figures under Faults, Sick nodes, Placement and 
 
 | Target | | |
 |---|---|---|
-| Every promise that the documents make | Missed | [The independent check](../../docs/audit.md) has a verdict on each, and the README lists the [known issues](../../README.md#known-issues) |
-| The five promises under kills, freezes, partitions and lost disks, on real Kafka | Missed | The [known issues](../../README.md#known-issues) include lost data and stops under such faults. What [the checker](checker.md) and [the black-box test](../../testing/blackbox/README.md) found is mended |
+| Every promise that the documents make | Missed | [The independent check](../../docs/audit.md) has a verdict on each, and the README lists the [known issues](../../docs/known-issues.md) |
+| The five promises under kills, freezes, partitions and lost disks, on real Kafka | Missed | The [known issues](../../docs/known-issues.md) include lost data and stops under such faults. What [the checker](checker.md) and [the black-box test](../../testing/blackbox/README.md) found is mended |
 | The same on separate machines, with power cuts and destroyed machines | Was met | 6 machines and 100 faults at `6271ca2`, and 11 machines before that, on a small graph |
 | 100,000 simulated storms | Was met, but for two false alarms | Over four early commits, and 7,500 more after the work on speed. The alarm has been mended. Since then only the tests' own seeds have run |
 | Planted bugs are caught | Not run whole | Each was caught when it was last tried, but `cargo xtask mutants` has not been run whole since the latest fixes. The early acknowledgement is planted in the simulator's own gateway |

@@ -1,0 +1,43 @@
+# A manual that a newcomer can read
+
+## The problem
+
+The first manual retold every branch of the code, and grew to 75,000 words. It was then held to 33,000 by a check in `cargo xtask tidy`. That kept it short, and made it a riddle: each new fact squeezed another sentence, until a design review could not follow lines such as "With two leaps held, `rebuild` keeps the way back only from the first."
+Its pages were also sorted by subject, so the first steps of an import stood beside the five signs of an edited file. Known issues filled half of the README.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Keep the budget, and drop facts | Lost. The facts are promises and limits, and an audit reads them |
+| Drop the budget, and lengthen the same pages | Lost. A newcomer would still meet the rare rules first |
+| Sort pages by what the reader wants, and move the rare rules to a reference | Chosen. A task's page has the common way and links to its rules |
+
+The model was timely dataflow's book: start, concepts, tasks, operating, reference and internals.
+
+## The generated reference
+
+Commands, settings, routes and metrics had no pages, since their descriptions were in `--help`, `/openapi.json` and `/metrics`. Tables written by hand would have gone stale within a day. So one test writes four pages from those sources, and otherwise fails if they differ. It takes about a second.
+
+- A hidden command of the binary could have printed them, but would ship code that only we run.
+- Metrics are taken from running processes, because most are registered anew at each scrape. So seven that appear only later, such as a feed's lag, are listed by hand.
+- The first page of metrics showed that many descriptions leaned on the one before, as in "Its cutoff". Prometheus shows each alone, so they were wrong there too.
+
+Nothing checks the sentences that are written by hand, except for the SQL, the rule, the program and the sizes, which tests read from their pages.
+
+## The words
+
+Older entries use the words on the left.
+
+| Then | Now |
+|---|---|
+| seat | voter |
+| witness | nothing: the voters keep the log itself |
+| stand-in (of a worker) | replacement |
+| meeting | consistency check |
+| leap (of stream time); way back | time jump; undo point |
+| hold | retention hold |
+| term (of workers) | membership version |
+| piece | nothing: a lost share is refilled from the store and a tail |
+
+"Pin" and "hand-over" stay, because they are in the API. "Anchor" stays, because it is a folder in the store, and what it names is no longer a commit index.
