@@ -4,6 +4,7 @@ mod acceptance;
 mod architecture;
 mod console;
 mod cores;
+mod failures;
 mod install;
 mod licences;
 mod links;

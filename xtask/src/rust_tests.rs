@@ -2,8 +2,10 @@
 //!
 //! Every command selects the whole workspace, or Cargo would choose other features and build again.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use xshell::{Shell, cmd};
+
+use crate::failures;
 
 /// The harness adds a report to this file for each cluster whose test fails. They belong in the last lines.
 pub const POST_MORTEMS: &str = "target/post-mortems.txt";
@@ -35,5 +37,11 @@ pub fn write_reference(shell: &Shell) -> Result<()> {
 
 fn nextest(shell: &Shell, profile: &str) -> Result<()> {
     let nextest = cmd!(shell, "cargo nextest run --workspace --locked --profile {profile}");
-    Ok(nextest.env("TIDEWATER_POST_MORTEMS", shell.current_dir().join(POST_MORTEMS)).run()?)
+    let report = format!("target/nextest/{profile}/junit.xml");
+    shell.remove_path(&report)?;
+    let Err(error) = nextest.env("TIDEWATER_POST_MORTEMS", shell.current_dir().join(POST_MORTEMS)).run() else {
+        return Ok(());
+    };
+    let causes = shell.read_file(&report).map_err(Into::into).and_then(|report| failures::describe(&report));
+    bail!("{error}\n{}", causes.unwrap_or_else(|unread| format!("its report cannot be read: {unread}")).trim_end())
 }
