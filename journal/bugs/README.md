@@ -596,3 +596,4 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A stray quotation mark lost the rest of an acknowledged batch](stray-quote-loses-an-acknowledged-batch.md)
 - [A thawed gateway carried out an old handover, and undid a later one](thawed-gateway-undoes-a-handover.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
+- [Alerts stayed open among idle replicas, and a restarted feed told a needless gap](alerts-stay-open-among-idle-replicas.md)

@@ -401,8 +401,9 @@ async fn gaps_are_closed(kafka: &Kafka) {
         kafka.send("gappy", "none", calls(0..each_round).flat_map(|call| ["not a call".into(), call])).await;
         assert_eq!(await_calls(&cluster, round * each_round).await, round * each_round);
     }
-    let sources = cluster.client().sources(None, 0).await.unwrap();
-    assert!(sources.iter().all(|source| source.gaps < 3_000), "{sources:?}");
+    // A feed gives letters up only after the batch that has brought them.
+    let are_few = async || cluster.client().sources(None, 0).await.unwrap().iter().all(|source| source.gaps <= 1_000);
+    eventually("the letters to be given up", are_few).await;
 }
 
 async fn what_a_backup_lacks_is_read_again(kafka: &Kafka) {

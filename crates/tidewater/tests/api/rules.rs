@@ -1,13 +1,13 @@
 //! Stored rules, and their alerts at a webhook.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::mpsc::{Receiver, channel};
 
 use serde_json::json;
-use tidewater_client::{AlertEvent, Conditions, Interest};
+use tidewater_client::{AlertEvent, AlertPlace, Conditions, Interest};
 use tidewater_harness::{Process, wait_for};
 
 use super::*;
@@ -31,7 +31,7 @@ impl Webhook {
         let (url, status) =
             (format!("http://{}/secret", listener.local_addr().unwrap()), Arc::new(AtomicU16::new(200)));
         let answered = Arc::clone(&status);
-        let serve = move |stream: std::net::TcpStream| {
+        let serve = move |stream: TcpStream| {
             let mut reader = BufReader::new(&stream);
             let headers = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
             let mut body = vec![0; headers.iter().find_map(|it| it.strip_prefix("content-length: "))?.parse().ok()?];
@@ -48,9 +48,13 @@ impl Webhook {
     }
 
     fn feed(&self, cluster: &Cluster, watched: &str) -> Process {
+        self.feed_at(&cluster.gateways().join(","), cluster, watched)
+    }
+
+    fn feed_at(&self, gateways: &str, cluster: &Cluster, watched: &str) -> Process {
         let mut command = Command::new(BINARY);
         command.args(["feed", "alerts", "--webhook", &self.url]).args(watched.split(' '));
-        command.env("TIDEWATER_URL", cluster.gateways().join(",")).env("XDG_STATE_HOME", cluster.dir());
+        command.env("TIDEWATER_URL", gateways).env("XDG_STATE_HOME", cluster.dir());
         let feed = Process::spawn(command.env("TIDEWATER_WEBHOOK_AUTHORIZATION", "Bearer cases"));
         wait_for("the feed to begin", || feed.output().contains("sending the alerts").then_some(()));
         feed
@@ -401,4 +405,78 @@ async fn any_id_can_have_an_alert_though_it_is_no_phone_number_or_another_with_a
     ids.into_iter().for_each(|id| drop(webhook.expect(id, None)));
     apply(&cluster, "verdict", &[Change::Flag(0)]).await;
     webhook.expect(0, Some("mark"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_is_killed_amid_its_first_matches_goes_on_without_a_gap() {
+    let (cluster, mut hook) = (start(&["--workers", "1"]).await, Webhook::start());
+    apply(&cluster, "before", &[Change::Flag(1)]).await;
+    hook.status.store(ANSWER_LOST, Ordering::SeqCst);
+    let first = hook.feed(&cluster, "--threshold 900");
+    assert_eq!(hook.expect(1, None)["catch_up"], true);
+    drop(first);
+
+    hook.status.store(200, Ordering::SeqCst);
+    apply(&cluster, "rise", &[Change::Flag(2)]).await;
+    apply(&cluster, "fall", &[Change::Unflag(2)]).await;
+    let _second = hook.feed(&cluster, "--threshold 900");
+    hook.expect(2, None);
+    hook.expect(2, Some("mark"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alert_closes_in_an_idle_cluster_whichever_replica_its_feed_is_with() {
+    // A checkpoint would take a superstep.
+    let cluster = start(&["--workers", "1", "--replicas", "2", "--checkpoint-interval", "1h"]).await;
+    let mut hook = Webhook::start();
+    let state = cluster.dir().join("state");
+    let watched = format!("--threshold 900 --state {}", state.display());
+    let first = hook.feed(&cluster, &watched);
+    apply(&cluster, "flag", &[Change::Flag(1)]).await;
+    hook.expect(1, None);
+    let last_place = || {
+        let text = std::fs::read_to_string(&state).unwrap();
+        text.lines().rev().find_map(|line| line.parse::<Value>().ok()?.get("place").cloned()).unwrap()
+    };
+    wait_for("the feed to catch up", || (!last_place()[1].as_str()?.contains('+')).then_some(()));
+    drop(first);
+
+    // Once the replicas have compared the last write, neither has another cutoff.
+    let (position, client) = (apply(&cluster, "unflag", &[Change::Unflag(1)]).await, cluster.client());
+    let status = async || client.status(Wanted::LATEST).await.unwrap().value;
+    let is_idle = async || status().await.replicas.iter().all(|it| it.agreed_cutoff > Some(position));
+    eventually("the replicas to agree", is_idle).await;
+    let idle = status().await;
+    let place = AlertPlace { cluster: Some(idle.cluster), superstep: idle.replicas[0].superstep }.to_string();
+    let kept = std::fs::read_to_string(&state).unwrap();
+    let whole_lines = &kept[..=kept.rfind('\n').unwrap()];
+    std::fs::write(&state, format!("{whole_lines}{}\n", json!({"place": [place, last_place()[1]]}))).unwrap();
+
+    let _second = hook.feed_at(&reviewing_by_replica_1(&cluster), &cluster, &watched);
+    hook.expect(1, Some("mark"));
+}
+
+/// The URL of a gateway at which the second replica is always the first to answer a review.
+fn reviewing_by_replica_1(cluster: &Cluster) -> String {
+    let (listener, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.gateways()[0].replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = move |mut feed: TcpStream| {
+        let mut request = BufReader::new(feed.try_clone().ok()?);
+        let mut head = Vec::from_iter(request.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+        if head.first()?.contains("/v1/rules/check") {
+            let mut pinning = TcpStream::connect(&gateway).ok()?;
+            write!(pinning, "POST /v1/pins?check_replica=1 HTTP/1.0\r\n\r\n").ok()?;
+            let pinned: Value = std::io::read_to_string(pinning).ok()?.split_once("\r\n\r\n")?.1.parse().ok()?;
+            head[0] = format!("POST /v1/rules/check?pin={} HTTP/1.1", pinned["pin"].as_str()?);
+        }
+        let mut onward = TcpStream::connect(&gateway).ok()?;
+        write!(onward, "{}\r\nconnection: close\r\n\r\n", head.join("\r\n")).ok()?;
+        let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        std::io::copy(&mut request.take(length.unwrap_or(0)), &mut onward).ok()?;
+        std::io::copy(&mut onward, &mut feed).ok()
+    };
+    std::thread::spawn(move || {
+        std::thread::scope(|threads| listener.incoming().flatten().for_each(|it| _ = threads.spawn(|| relay(it))))
+    });
+    url
 }

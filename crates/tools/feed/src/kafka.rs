@@ -135,12 +135,16 @@ impl Kafka {
     /// How many partitions a topic has, if it exists. Waits through any outage.
     pub(crate) async fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
         let admin = self.admin()?;
-        let metadata = insist(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT)).await?;
-        let Some(found) = metadata.topics().first() else { return Ok(None) };
-        match found.error().map(RDKafkaErrorCode::from) {
-            None => Ok(Some(found.partitions().len())),
-            Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Ok(None),
-            Some(code) => Err(Error::Kafka(format!("cannot use the topic {topic}: {code}"))),
+        loop {
+            let metadata = insist(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT)).await?;
+            let Some(found) = metadata.topics().first() else { return Ok(None) };
+            match found.error().map(RDKafkaErrorCode::from) {
+                None => return Ok(Some(found.partitions().len())),
+                Some(RDKafkaErrorCode::UnknownTopicOrPartition) => return Ok(None),
+                Some(code) if is_passing(code) => tracing::warn!("waiting for the topic {topic}: {code}"),
+                Some(code) => return Err(Error::Kafka(format!("cannot use the topic {topic}: {code}"))),
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -162,14 +166,23 @@ impl Kafka {
         let admin = self.admin()?;
         let create = async |new: NewTopic<'_>| {
             let new = NewTopic { config: [&new.config[..], settings].concat(), ..new };
-            let outcome = admin.create_topics([&new], &AdminOptions::new()).await?.pop();
-            let refusal = outcome.and_then(Result::err).map(|(_, code)| code);
-            Ok::<_, Error>(refusal.filter(|&code| code != RDKafkaErrorCode::TopicAlreadyExists))
+            loop {
+                let refusal = match admin.create_topics([&new], &AdminOptions::new()).await {
+                    Ok(mut outcomes) => outcomes.pop().and_then(Result::err).map(|(_, code)| code),
+                    Err(KafkaError::AdminOp(code)) => Some(code),
+                    Err(error) => return Err(error),
+                };
+                match refusal {
+                    Some(code) if is_passing(code) => tracing::warn!("waiting for Kafka to make {topic}: {code}"),
+                    refusal => return Ok(refusal.filter(|&code| code != RDKafkaErrorCode::TopicAlreadyExists)),
+                }
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
         };
         let mut refusal = create(NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE))).await?;
         // The brokers' default asks for more replicas than there are brokers, so each broker gets one.
         if refusal == Some(RDKafkaErrorCode::InvalidReplicationFactor) {
-            let brokers = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT))?.brokers().len();
+            let brokers = insist(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT)).await?.brokers().len();
             tracing::info!("making {topic} with {brokers} replicas, since Kafka has too few brokers for its default");
             let majority = (brokers / 2 + 1).to_string();
             let new = NewTopic::new(topic, 1, TopicReplication::Fixed(brokers as i32));
@@ -371,6 +384,14 @@ pub(crate) fn is_unreadable_batch(error: &KafkaError) -> bool {
 /// The group has no offset for a partition, or the partition has no longer the one that was asked for.
 pub(crate) fn is_lost_place(error: &KafkaError) -> bool {
     error.rdkafka_error_code() == Some(RDKafkaErrorCode::AutoOffsetReset)
+}
+
+/// Whether Kafka could not deal with a topic only because it is slow, out of reach or electing.
+fn is_passing(code: RDKafkaErrorCode) -> bool {
+    use RDKafkaErrorCode as Code;
+    matches!(code, Code::OperationTimedOut | Code::TimedOutQueue | Code::RequestTimedOut)
+        || matches!(code, Code::BrokerTransportFailure | Code::AllBrokersDown | Code::NetworkException)
+        || matches!(code, Code::LeaderNotAvailable | Code::NotController | Code::ThrottlingQuotaExceeded)
 }
 
 /// Whether an error needs a person.

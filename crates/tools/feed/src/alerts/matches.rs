@@ -14,9 +14,14 @@ const CAPPED_PROGRAMS: [&str; 2] = ["activity", "recent"];
 
 /// Runs a rule on the columns of `program` as a query, through any outage. Each alert also has `catch_up`. Those whom a
 /// cap may hide come last, and do not match.
-pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
+pub(crate) async fn all_matches(
+    client: &Client,
+    wanted: Wanted,
+    condition: &str,
+    program: &str,
+) -> Result<AlertEvent<Alert>, Error> {
     let attempt = || async {
-        let programs = client.status(Wanted::LATEST).await?.value.programs;
+        let programs = client.status(wanted).await?.value.programs;
         let columns = programs.iter().filter(|it| it.name == program).flat_map(|it| &it.columns);
         let columns = String::from_iter(columns.map(|name| format!("\"{program}_{name}\" AS \"{name}\", ")));
         // The condition may end in a comment, so it has its line to itself.
@@ -24,7 +29,7 @@ pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str)
         let select = |matches: bool, filter: &str| {
             format!("SELECT id, {columns}{matches} AS matches, true AS catch_up FROM subscribers WHERE {filter}")
         };
-        let pin = client.pin(Wanted::LATEST).await?;
+        let pin = client.pin(wanted).await?;
         let outcome = async {
             let mut found = in_pages(&pin, &select(true, &meets), program).await?;
             let mut causes = Vec::new();

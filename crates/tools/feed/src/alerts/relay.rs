@@ -31,6 +31,8 @@ const REVIEW_PAUSE_FACTOR: u32 = 10;
 const RULE_CHECK_EVERY: Duration = Duration::from_secs(10);
 const REASONS_AT_ONCE: usize = 4;
 const CONTACTS_OF_A_REASON: usize = 5;
+/// Follows the digest beside a place from which the feed has yet to catch up.
+const BEHIND: &str = "+behind";
 
 type Review = Stamped<Standings<Alert>>;
 
@@ -52,8 +54,12 @@ pub(super) async fn run(
         };
         let digest = format!("{:016x}", checksum(0, json(&interest).as_bytes()));
         // Those who met another rule or threshold have been told, so a place that was kept for that one is none.
-        let after = place.take().filter(|(_, kept)| kept.as_ref().is_none_or(|kept| *kept == digest)).map(|it| it.0);
-        let mut relay = Relay { feed, client: client.anew(), outlet, figures, stored, digest, entries: &mut entries };
+        let (after, note) = place.take().unzip();
+        let note = note.flatten().unwrap_or_else(|| digest.clone());
+        let after = after.filter(|_| note.trim_end_matches(BEHIND) == digest);
+        let (client, must_catch_up) = (client.anew(), after.is_none() || note.ends_with(BEHIND));
+        let entries = &mut entries;
+        let mut relay = Relay { feed, client, outlet, figures, stored, digest, must_catch_up, told: 0, entries };
         relay.follow(interest, after, std::mem::take(&mut is_first)).await?;
         tracing::info!("the rule has been replaced, so the feed begins again with a gap");
     }
@@ -68,15 +74,36 @@ async fn stored_rule(feed: &AlertFeed, client: &Client) -> Result<Option<Conditi
     Ok(Some(rule.ok_or_else(missing)?.conditions))
 }
 
+async fn standings(
+    client: &Client,
+    wanted: Wanted,
+    numbers: &[VertexId],
+    subject: &Subject,
+) -> Result<Option<Review>, Error> {
+    unless_restored(persist(|| client.check_rule(&subject.conditions, numbers, wanted)).await)
+}
+
+/// `None` if the cluster has been restored meanwhile, so that a gap is on its way.
+fn unless_restored<T>(answer: Result<T, tidewater_client::Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(tidewater_client::Error::OtherCluster { .. }) => Ok(None),
+        answer => Ok(Some(answer?)),
+    }
+}
+
 struct Relay<'a, O> {
     feed: &'a AlertFeed,
-    /// It keeps to one cluster, so it is made anew at each gap.
+    /// It keeps to the cluster of the last event, so it is made anew at each gap.
     client: Client,
     outlet: &'a O,
     figures: &'a Figures,
     stored: Option<Conditions>,
     /// Stands for what the feed watches.
     digest: String,
+    /// Whether it has yet to send all who match. That is kept with its place, so that a restart needs no gap.
+    must_catch_up: bool,
+    /// The superstep of the last event.
+    told: Superstep,
     entries: &'a mut BTreeMap<VertexId, Entry>,
 }
 
@@ -89,14 +116,13 @@ struct Subject {
 }
 
 impl<O: Outlet> Relay<'_, O> {
-    /// Returns when its rule has been replaced. While it must catch up it keeps no place, so that a feed which is
-    /// restarted meanwhile catches up too.
+    /// Returns when its rule has been replaced.
     async fn follow(&mut self, interest: Interest, after: Option<AlertPlace>, is_first: bool) -> Result<(), Error> {
-        let mut must_catch_up = after.is_none();
         let after = self.begin(after, is_first).await?;
         tracing::info!("sending the alerts after {after}");
         let mut alerts = self.client.resume_alerts(interest, after);
-        let (mut unsent, mut reviews, mut unreviewed) = (None::<AlertEvent<Alert>>, VecDeque::new(), Vec::new());
+        let (mut unsent, mut reviews, mut unreviewed) =
+            (None::<AlertEvent<Alert>>, VecDeque::<Review>::new(), Vec::new());
         let (mut next_review, mut next_rule_check) = (Instant::now(), Instant::now() + RULE_CHECK_EVERY);
         loop {
             let event = match alerts.next().await {
@@ -107,28 +133,31 @@ impl<O: Outlet> Relay<'_, O> {
                 event => event?,
             };
             let (place, subject) = (alerts.place(), self.subject(&alerts));
+            self.told = place.superstep;
             if matches!(event, AlertEvent::Gap { .. }) {
-                (must_catch_up, unsent, reviews, self.client) = (true, None, VecDeque::new(), self.client.anew());
+                (self.must_catch_up, unsent, reviews) = (true, None, VecDeque::new());
+                self.client = self.client_of(place);
                 self.outlet.keep_place(None).await?;
             }
+            let is_delayed = matches!(event, AlertEvent::Delayed { .. });
+            let awaited = unsent.iter().map(AlertEvent::superstep).chain(reviews.iter().map(|it| it.superstep)).max();
+            let is_quiet = is_delayed || matches!(event, AlertEvent::Progress { .. });
+            let covered = if is_quiet && awaited > Some(self.told) { self.last_covered().await? } else { 0 };
             // Among replicas a review may be of this very cutoff and yet bear a lower number than the place.
             self.close(&mut reviews, event.superstep().saturating_sub(1), place.cluster, &subject).await?;
-            if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep()) {
+            if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep().max(covered)) {
                 self.catch_up(matches, place.cluster, &subject).await?;
-                must_catch_up = false;
+                self.must_catch_up = false;
             }
-            let is_delayed = matches!(event, AlertEvent::Delayed { .. });
             self.tell(event, place.cluster, &subject).await?;
-            if !must_catch_up {
-                self.outlet.keep_place(Some((place, &self.digest))).await?;
-            } else if unsent.is_none() {
-                // The cluster may have been restored, and then the feed's next event is a gap, which discards these.
-                let condition = subject.conditions.opening();
-                unsent = Some(all_matches(&self.client.anew(), &condition, &subject.program).await?);
+            self.keep_place(place).await?;
+            if self.must_catch_up && unsent.is_none() {
+                let (client, condition) = (self.client_of(place), subject.conditions.opening());
+                unsent = unless_restored(all_matches(&client, self.wanted(), &condition, &subject.program).await)?;
             }
-            self.close(&mut reviews, place.superstep, place.cluster, &subject).await?;
+            self.close(&mut reviews, place.superstep.max(covered), place.cluster, &subject).await?;
             // A review would overtake the catch-up, which would then raise again what that had closed.
-            if reviews.is_empty() && !is_delayed && !must_catch_up && Instant::now() >= next_review {
+            if reviews.is_empty() && !is_delayed && !self.must_catch_up && Instant::now() >= next_review {
                 let began = Instant::now();
                 reviews = self.review(&mut unreviewed, &subject).await?;
                 next_review = began + REVIEW_PAUSE_MIN.max(REVIEW_PAUSE_FACTOR * began.elapsed());
@@ -148,17 +177,49 @@ impl<O: Outlet> Relay<'_, O> {
         let unsent = self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Unsent).map(|(&id, _)| id);
         self.send_openings(&Vec::from_iter(unsent)).await?;
         self.send_closings(&Vec::from_iter(self.entries.keys().copied())).await?;
-        self.outlet.keep_place(after.map(|after| (after, &*self.digest))).await?;
-        if let Some(after) = after {
-            return Ok(after);
-        }
-        let present = persist(|| self.client.status(Wanted::LATEST)).await?;
-        let (cluster, superstep) = (Some(present.value.cluster), present.superstep);
-        if !is_first {
-            tracing::warn!("the feed has no place for what it watches, so it begins with a gap");
-            self.tell_gap(&AlertEvent::Gap { after: 0, superstep }, cluster).await?;
-        }
-        Ok(AlertPlace { cluster, superstep })
+        let after = match after {
+            Some(after) => after,
+            None => {
+                self.outlet.keep_place(None).await?;
+                self.client = self.client.anew();
+                let present = persist(|| self.client.status(Wanted::LATEST)).await?;
+                let (cluster, superstep) = (Some(present.value.cluster), present.superstep);
+                if !is_first {
+                    tracing::warn!("the feed has no place for what it watches, so it begins with a gap");
+                    self.tell_gap(&AlertEvent::Gap { after: 0, superstep }, cluster).await?;
+                }
+                AlertPlace { cluster, superstep }
+            }
+        };
+        self.keep_place(after).await?;
+        Ok(after)
+    }
+
+    async fn keep_place(&self, place: AlertPlace) -> Result<(), Error> {
+        let note = [self.digest.as_str(), if self.must_catch_up { BEHIND } else { "" }].concat();
+        self.outlet.keep_place(Some((place, &note))).await
+    }
+
+    /// One that has seen nothing, and takes no answer from another cluster.
+    fn client_of(&self, place: AlertPlace) -> Client {
+        place.cluster.map_or_else(|| self.client.anew(), |cluster| self.client.for_cluster(cluster))
+    }
+
+    /// A gateway that is behind would show a number as it was before its alert opened.
+    fn wanted(&self) -> Wanted {
+        Wanted { min_superstep: self.told, ..Wanted::LATEST }
+    }
+
+    /// The last superstep, of any replica, that has nothing which the feed has not been told.
+    ///
+    /// Replicas give one cutoff different numbers, and events bear those of one replica. In an idle cluster no event
+    /// would ever reach the number of another's answer.
+    async fn last_covered(&self) -> Result<Superstep, Error> {
+        let status = unless_restored(persist(|| self.client.status(self.wanted())).await)?;
+        let replicas = status.map(|it| it.value.replicas).unwrap_or_default();
+        let serving = replicas.iter().filter(|it| !it.shadow && it.superstep > 0);
+        let told_cutoff = serving.clone().filter(|it| it.superstep <= self.told).map(|it| it.cutoff).max();
+        Ok(serving.filter(|it| Some(it.cutoff) <= told_cutoff).map(|it| it.superstep).max().unwrap_or(0))
     }
 
     fn subject(&self, alerts: &Alerts<Alert>) -> Subject {
@@ -262,17 +323,19 @@ impl<O: Outlet> Relay<'_, O> {
     }
 
     /// They must be known before an alert is sent, since its reader may mark the number at once.
-    async fn marks(&mut self, alerts: &[Alert], subject: &Subject) -> Result<Vec<Marks>, Error> {
+    async fn marks(&self, alerts: &[Alert], subject: &Subject) -> Result<Vec<Marks>, Error> {
         if let Some(marks) = alerts.iter().map(Marks::in_alert).collect() {
             return Ok(marks);
         }
+        let (numbers, mut client, mut wanted) =
+            (Vec::from_iter(alerts.iter().map(number_of)), self.client.clone(), self.wanted());
         loop {
-            if let Some(standings) = self.standings(&Vec::from_iter(alerts.iter().map(number_of)), subject).await? {
+            if let Some(standings) = standings(&client, wanted, &numbers, subject).await? {
                 let later = alerts.iter().zip(&standings.value.numbers);
                 return Ok(later.map(|(alert, standing)| Marks::as_of(alert, standing)).collect());
             }
             // These alerts are the old cluster's, and after the gap they are reviewed like any others.
-            self.client = self.client.anew();
+            (client, wanted) = (client.anew(), Wanted::LATEST);
         }
     }
 
@@ -285,7 +348,7 @@ impl<O: Outlet> Relay<'_, O> {
         let (began, mut reviews) = (Instant::now(), VecDeque::new());
         while !unreviewed.is_empty() && began.elapsed() < REVIEW_TIME {
             let numbers = unreviewed.split_off(unreviewed.len().saturating_sub(CHECKED_IDS_MAX));
-            reviews.extend(self.standings(&numbers, subject).await?);
+            reviews.extend(standings(&self.client, self.wanted(), &numbers, subject).await?);
         }
         Ok(reviews)
     }
@@ -361,14 +424,6 @@ impl<O: Outlet> Relay<'_, O> {
             }
         }
         self.keep(&Vec::from_iter(closings.iter().map(|it| it.0))).await
-    }
-
-    /// `None` if the cluster has been restored meanwhile.
-    async fn standings(&self, numbers: &[VertexId], subject: &Subject) -> Result<Option<Review>, Error> {
-        match persist(|| self.client.check_rule(&subject.conditions, numbers, Wanted::LATEST)).await {
-            Err(tidewater_client::Error::OtherCluster { .. }) => Ok(None),
-            standings => Ok(Some(standings?)),
-        }
     }
 
     async fn keep(&self, numbers: &[VertexId]) -> Result<(), Error> {
