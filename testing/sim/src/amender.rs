@@ -31,8 +31,8 @@ async fn amend_at_random(cluster: &Cluster, orders_repairs: bool) -> Infallible 
         cluster.world.sleep_between(PAUSES.0, PAUSES.1).await;
         let epochs = Vec::from_iter(cluster.control().epochs().cloned());
         if let Some(epoch) = rng.choice(epochs) {
-            let repair =
-                (orders_repairs && epoch.keeps_pieces()).then(|| needless_repair(&epoch)).filter(|_| rng.bool());
+            let is_lone_and_large = epoch.can_refill() && epoch.replicas == 1 && epoch.members.len() > 2;
+            let repair = (orders_repairs && is_lone_and_large).then(|| needless_repair(&epoch)).filter(|_| rng.bool());
             let amendment = repair.unwrap_or_else(|| draw(&epoch, &mut rng));
             // The control log refuses it if the epoch has ended, is recovering, or is between two terms.
             drop(host.control.append(ControlRecord::Amend(Box::new(amendment)).encode()).await);

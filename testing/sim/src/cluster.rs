@@ -13,7 +13,7 @@ use tidewater_programs::{Parameters, TriangleLimit};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::site::Site;
-use tidewater_worker::{PieceInspector, Worker, WorkerConfig};
+use tidewater_worker::{Worker, WorkerConfig};
 
 use crate::brittle::{Brittle, Crack};
 use crate::checks::HINDERED_COORDINATORS;
@@ -71,7 +71,6 @@ pub(crate) struct Cluster {
     pub setup: Mutex<Setup>,
     pub history: History,
     nodes: Mutex<Vec<Node>>,
-    piece_inspector: PieceInspector,
 }
 
 impl Cluster {
@@ -85,9 +84,7 @@ impl Cluster {
             (Role::Coordinator, setup.coordinators - COORDINATORS.len()),
         ];
         let (world, history) = (Arc::clone(world), History::default());
-        let piece_inspector = crate::checks::pieces::inspector(&world.observer);
-        let cluster =
-            Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default(), piece_inspector });
+        let cluster = Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default() });
         let roles = roles.into_iter().flat_map(|(role, count)| vec![role; count]);
         Vec::from_iter(roles.map(|role| cluster.add(role))).into_iter().for_each(|node| cluster.boot(node));
         cluster
@@ -309,7 +306,6 @@ impl Cluster {
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {
             build: 0,
-            core: self.world.core,
             member: member.clone(),
             coordinators: self.coordinators().into_iter().map(|number| self::address(number, 0)).collect(),
             is_spare: node.role == Role::Spare,
@@ -320,7 +316,6 @@ impl Cluster {
                 .with(Echo::BY_CALLERS, echo(TriangleLimit::Callers))
                 .with(Poll::NAME, |_| Ok(Poll))
                 .with(Brittle::NAME, move |_| Ok(Brittle::new(&crack))),
-            piece_inspector: Some(Arc::clone(&self.piece_inspector)),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.observer)),
         };
         let worker = Worker::new(host, config);

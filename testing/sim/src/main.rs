@@ -5,15 +5,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidewater_sim::{LogKind, Scenario};
-use tidewater_worker::CoreKind;
 
 /// Run the real engine in a simulated world, and check its promises
 #[derive(Parser)]
 struct Arguments {
     scenario: Scenario,
-    /// Run the workers on the core `paged`
-    #[arg(long)]
-    paged: bool,
     /// What the nodes have for their logs
     #[arg(long, value_enum, default_value = "model")]
     log: LogKind,
@@ -29,17 +25,16 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, paged, log, seed, count, threads } = Arguments::parse();
-    let core = if paged { CoreKind::Paged } else { CoreKind::Lanes };
+    let Arguments { scenario, log, seed, count, threads } = Arguments::parse();
     let has_passed = match count {
         Some(count) => {
             let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let campaign = scenario.campaign_with(core, log, seed..seed.saturating_add(count), threads);
+            let campaign = scenario.campaign_with(log, seed..seed.saturating_add(count), threads);
             println!("{campaign}");
             campaign.violations.is_empty()
         }
         None => {
-            let report = scenario.run_with(core, log, seed, true);
+            let report = scenario.run_with(log, seed, true);
             let verdict = report.violation.as_ref().map_or("passed".into(), ToString::to_string);
             println!("{verdict}; digest {:016x}", report.digest);
             report.violation.is_none()

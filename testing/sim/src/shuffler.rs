@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidewater_compute::migrate::MovableGraph;
 use tidewater_graph::{Slot, SlotSet};
+use tidewater_lanes::Store;
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Rank, VertexId};
-use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
+use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request};
 use tidewater_worker::PolicyMaker;
 
 use crate::world::Observer;
@@ -34,8 +34,8 @@ impl Shuffler {
     }
 }
 
-impl<G: MovableGraph> Policy<G> for Shuffler {
-    fn notice(&mut self, graph: &G, changed: &[Slot]) {
+impl Policy<Store> for Shuffler {
+    fn notice(&mut self, graph: &Store, changed: &[Slot]) {
         self.changed.take_sorted();
         for &slot in changed {
             assert!(graph.owns(slot), "a policy is told only of owned vertices");
@@ -49,17 +49,16 @@ impl<G: MovableGraph> Policy<G> for Shuffler {
 
     fn forget_slots(&mut self) {
         self.changed.take_sorted();
-        self.observer.count("compactions", 1_u64);
     }
 
     fn wants_step(&mut self, loads: &[LoadReport]) -> bool {
         loads.len() > 1 && self.shared_rng.u8(..5) < 3
     }
 
-    fn offer(&mut self, graph: &G, round: MigrationStep<'_>) -> Vec<Offer> {
+    fn offer(&mut self, graph: &Store, round: MigrationStep<'_>) -> Vec<Offer> {
         let worker_count = round.loads.len();
         let percent = [0, 3, 3, 30, 100][self.shared_rng.usize(..5)];
-        // Everything piling onto one worker empties the others, which makes them compact their slots.
+        // Everything piling onto one worker empties the others, whose slots are then all used again.
         let target = Some(self.shared_rng.usize(..worker_count * 4)).filter(|&to| to < worker_count);
         let mut offers: Vec<Offer> = Vec::new();
         for slot in (0..graph.slot_count()).filter(|&slot| graph.owns(slot)) {

@@ -4,7 +4,6 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
 use tidewater_sim::{Ageing, is_in_node};
-use tidewater_worker::CoreKind;
 
 #[global_allocator]
 static ALLOCATOR: NodeCounter = NodeCounter;
@@ -45,16 +44,10 @@ unsafe impl GlobalAlloc for NodeCounter {
     }
 }
 
-const AGEING: Ageing =
-    Ageing { core: CoreKind::Lanes, closes_gaps: true, keeps_room: false, node_bytes: || NODE_BYTES.get() };
+const AGEING: Ageing = Ageing { closes_gaps: true, keeps_room: false, node_bytes: || NODE_BYTES.get() };
 
 #[test]
-fn after_a_year_nothing_is_larger_and_results_equal_the_reference() {
-    ages_well(Ageing { core: CoreKind::Paged, ..AGEING });
-}
-
-#[test]
-fn on_lanes_nothing_else_is_larger_and_memory_levels_off() {
+fn after_a_year_memory_is_level_nothing_else_is_larger_and_results_equal_the_reference() {
     ages_well(Ageing { keeps_room: true, ..AGEING });
 }
 

@@ -5,57 +5,26 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use tidewater_sim::{LogKind, Scenario};
-use tidewater_worker::CoreKind;
 
-/// Every seed must pass, and between them they must reach each of `reached`. A few of them must pass on the paged core too.
+/// Every seed must pass, and between them they must reach each of `reached`. One in a hundred must pass on the real log
+/// too, or as many as `SEATS_PERCENT` says.
 fn passes(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_on_lanes(scenario, seeds, reached);
-    passes_on(CoreKind::Paged, LogKind::Model, scenario, few_of(seeds), &[]);
-    some_pass_on_seats(CoreKind::Lanes, scenario, seeds);
-}
-
-/// The other way round, for what only the paged core does, or does in its own way.
-fn passes_on_paged(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_on(CoreKind::Paged, LogKind::Model, scenario, seeds, reached);
-    passes_on_lanes(scenario, few_of(seeds), &[]);
-    some_pass_on_seats(CoreKind::Paged, scenario, seeds);
-}
-
-/// One seed in a hundred runs on the real log too, or as many as `SEATS_PERCENT` says.
-fn some_pass_on_seats(core: CoreKind, scenario: Scenario, seeds: u64) {
+    passes_with(LogKind::Model, scenario, seeds, reached);
     if !scenario.needs_seats() {
-        passes_on(core, LogKind::Replicated, scenario, share_of(seeds, "SEATS_PERCENT", 1), &[]);
+        let percent: u64 = std::env::var("SEATS_PERCENT").map_or(1, |text| text.parse().expect("a number"));
+        passes_with(LogKind::Replicated, scenario, (seeds * percent).div_ceil(100), &[]);
     }
 }
 
-/// Three in a hundred, or as many as `OTHER_CORE_PERCENT` says.
-fn few_of(seeds: u64) -> u64 {
-    share_of(seeds, "OTHER_CORE_PERCENT", 3)
-}
-
-fn share_of(seeds: u64, variable: &str, default_percent: u64) -> u64 {
-    let percent: u64 = std::env::var(variable).map_or(default_percent, |text| text.parse().expect("a number"));
-    (seeds * percent).div_ceil(100)
-}
-
-fn passes_on_lanes(scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_with(LogKind::Model, scenario, seeds, reached);
-}
-
 fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
-    passes_on(CoreKind::Lanes, log, scenario, seeds, reached);
-}
-
-fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
     let campaign = {
         // A campaign fills the cores that it is given, so the tests of one process take turns.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
-        scenario.campaign_with(core, log, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
+        scenario.campaign_with(log, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
     };
     let flag = if log == LogKind::Model { "" } else { " --log replicated" };
-    let paged = if core == CoreKind::Paged { " --paged" } else { "" };
-    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}{paged}");
+    let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}");
     assert!(campaign.violations.is_empty(), "{campaign}\n{replay}");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
@@ -64,36 +33,25 @@ fn passes_on(core: CoreKind, log: LogKind, scenario: Scenario, seeds: u64, reach
 
 #[test]
 fn without_faults_every_superstep_equals_the_reference() {
-    passes_on_paged(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered", "compactions"]);
-}
-
-#[test]
-fn on_lanes_every_kind_of_program_equals_the_reference_with_faults_and_without() {
-    let reached = ["moves", "hubs promoted", "hubs demoted"];
-    passes_on_lanes(Scenario::Calm, 60, &reached);
-    passes_on_lanes(Scenario::CalmSuspicion, 30, &reached);
-    passes_on_lanes(Scenario::CalmConverging, 30, &["moves", "reads that had not converged"]);
-    passes_on_lanes(Scenario::Hubs, 20, &["hubs promoted", "hubs demoted"]);
-    passes_on_lanes(Scenario::CalmFields, 20, &["activities checked", "moves"]);
-    passes_on_lanes(Scenario::CalmScoredFields, 20, &["activities checked", "moves"]);
+    passes(Scenario::Calm, 400, &["moves", "hubs promoted", "hubs demoted", "hubs offered"]);
 }
 
 #[test]
 fn the_learned_score_equals_its_reference_with_faults_and_without() {
-    passes_on_paged(Scenario::CalmSuspicion, 100, &["moves", "hubs promoted", "hubs demoted"]);
+    passes(Scenario::CalmSuspicion, 100, &["moves", "hubs promoted", "hubs demoted"]);
     passes(Scenario::StormSuspicion, 40, &["moves"]);
 }
 
 #[test]
 fn programs_that_converge_equal_their_references_with_faults_and_without() {
-    let reached = ["moves", "hubs promoted", "hubs demoted", "compactions", "reads that had not converged"];
-    passes_on_paged(Scenario::CalmConverging, 150, &reached);
+    let reached = ["moves", "hubs promoted", "hubs demoted", "reads that had not converged"];
+    passes(Scenario::CalmConverging, 150, &reached);
     passes(Scenario::StormConverging, 60, &["moves", "reads from a further replica", "reads that had not converged"]);
 }
 
 #[test]
 fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
-    passes_on_paged(Scenario::CalmFields, 80, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    passes(Scenario::CalmFields, 80, &["activities checked", "moves", "hubs promoted"]);
     let reached = ["activities checked", "moves", "records trimmed", "reads from a further replica"];
     passes(Scenario::StormFields, 80, &reached);
     passes(Scenario::WaitingFields, 15, &["activities checked", "supersteps with waiting calls"]);
@@ -101,14 +59,14 @@ fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
 
 #[test]
 fn a_score_that_reads_fields_and_shared_handsets_equals_the_reference_with_faults_and_without() {
-    passes_on_paged(Scenario::CalmScoredFields, 40, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    passes(Scenario::CalmScoredFields, 40, &["activities checked", "moves", "hubs promoted"]);
     passes(Scenario::StormScoredFields, 30, &["activities checked", "moves", "reads from a further replica"]);
     passes(Scenario::ResizedScoredFields, 10, &["activities checked", "moves", "reads from a later term"]);
 }
 
 #[test]
 fn margins_hold_while_hubs_come_and_go() {
-    passes_on_paged(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
+    passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }
 
 #[test]
@@ -782,26 +740,18 @@ fn a_feed_has_no_gap_for_a_worker_that_was_drained() {
 }
 
 #[test]
-fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
-    let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked", "compactions"];
-    passes_on_paged(Scenario::RepairedLosses, 120, &reached);
-    passes_on_paged(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
-    passes_on_paged(Scenario::NeedlessRepairs, 120, &["repairs", "partitions rebuilt from pieces"]);
-}
-
-#[test]
-fn on_lanes_lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
+fn lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
     let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked"];
     let ways = ["shares that stand-ins loaded", "shares that were shared out", "refills of the lost vertices alone"];
-    passes_on_lanes(Scenario::RepairedLosses, 120, &[&reached[..], &ways].concat());
-    passes_on_lanes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
-    passes_on_lanes(Scenario::NeedlessRepairs, 120, &["repairs"]);
+    passes(Scenario::RepairedLosses, 120, &[&reached[..], &ways].concat());
+    passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
+    passes(Scenario::NeedlessRepairs, 120, &["repairs"]);
 }
 
 #[test]
-fn on_lanes_a_loss_is_refilled_during_a_full_run_and_while_the_store_is_down() {
-    passes_on_lanes(Scenario::LossesDuringFullRuns, 30, &["refills that were full runs"]);
-    passes_on_lanes(Scenario::LossesInAnOutage, 20, &["shares that stand-ins loaded", "shares that were shared out"]);
+fn a_loss_is_refilled_during_a_full_run_and_while_the_store_is_down() {
+    passes(Scenario::LossesDuringFullRuns, 30, &["refills that were full runs"]);
+    passes(Scenario::LossesInAnOutage, 20, &["shares that stand-ins loaded", "shares that were shared out"]);
 }
 
 #[test]
@@ -838,14 +788,8 @@ fn other_programs_cost_no_reload() {
 
 #[test]
 fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
-    passes_on_paged(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
-    passes_on_lanes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
-    passes_on_paged(
-        Scenario::StormRepairs,
-        200,
-        &["repairs", "repairs that fell back", "pieces that were being copied"],
-    );
-    passes_on_lanes(Scenario::StormRepairs, 100, &["repairs", "repairs that fell back"]);
+    passes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
+    passes(Scenario::StormRepairs, 200, &["repairs", "repairs that fell back"]);
 }
 
 #[test]
@@ -862,7 +806,7 @@ fn storms_that_harm_the_replicated_log_too_break_no_promise_and_replay_exactly()
         "fault: a voter's disk damaged",
     ];
     passes_with(LogKind::Replicated, Scenario::Storm, 60, &reached);
-    let run = || Scenario::Storm.run_with(CoreKind::Lanes, LogKind::Replicated, 0, false);
+    let run = || Scenario::Storm.run_with(LogKind::Replicated, 0, false);
     assert_eq!(run(), run());
 }
 
@@ -870,8 +814,5 @@ fn storms_that_harm_the_replicated_log_too_break_no_promise_and_replay_exactly()
 fn a_seed_replays_exactly_in_another_process() {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_tidewater-sim"));
     let output = simulator.args(["storm", "--count", "20", "--threads", "2"]).output().unwrap();
-    assert_eq!(
-        String::from_utf8_lossy(&output.stdout).trim_end(),
-        Scenario::Storm.campaign(CoreKind::Lanes, 0..20, 1).to_string()
-    );
+    assert_eq!(String::from_utf8_lossy(&output.stdout).trim_end(), Scenario::Storm.campaign(0..20, 1).to_string());
 }

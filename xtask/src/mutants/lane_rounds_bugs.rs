@@ -53,7 +53,7 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         replace: "it.lowest.saturating_add(1) < P::COMMON_MAX",
     },
     Bug {
-        name: "A new hub keeps its margins, on lanes",
+        name: "A new hub keeps its margins",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/changes.rs",
         find: "record.settle(round, 0)",
@@ -81,7 +81,7 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         replace: "is_zero(old) || true",
     },
     Bug {
-        name: "A handset's home does not hear of a new suspect, on lanes",
+        name: "A handset's home does not hear of a new suspect",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/scatter.rs",
         find: "|_| round + 1 == rules.rounds",
@@ -109,7 +109,7 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         replace: "",
     },
     Bug {
-        name: "A handset's home does not hear that a user has moved, on lanes",
+        name: "A handset's home does not hear that a user has moved",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/rounds/fixed/moves.rs",
         find: "part.store_uses(uses.to(own));",
@@ -123,21 +123,21 @@ pub const LANE_ROUNDS_BUGS: &[Bug] = &[
         replace: "",
     },
     Bug {
-        name: "A new mirror of a large vertex passes for eligible, on lanes",
+        name: "A new mirror of a large vertex passes for eligible",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/common/eligibility.rs",
         find: "eligibility(lane, edit.slot) == Presence::Never",
         replace: "false",
     },
     Bug {
-        name: "A moving vertex's large neighbours pass for eligible, on lanes",
+        name: "A moving vertex's large neighbours pass for eligible",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/common/eligibility.rs",
         find: "others.iter().chain([&slot])",
         replace: "others[..0].iter().chain([&slot])",
     },
     Bug {
-        name: "A triangle with two changed sides is counted twice, on lanes",
+        name: "A triangle with two changed sides is counted twice",
         caught_in: "compute",
         file: "crates/engine/compute/src/lanes/common/intersect.rs",
         find: "if opposite == Presence::Kept {",

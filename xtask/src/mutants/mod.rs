@@ -32,11 +32,9 @@ const COPY: &str = "target/mutants/source";
 const SEEDS: &str = "testing/sim/tests/seeds.rs";
 /// `crates/scoring/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
-/// Follows the name of a scenario that is run on the paged core.
-const ON_PAGED: &str = " on paged";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
 /// Those of `quorum` and `compute` are simulations of their own.
-const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "graph", "protocol", "worker", "coordinator"];
+const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "lanes", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
     BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANE_ROUNDS_BUGS).chain(LANES_BUGS).chain(REFILL_BUGS)
@@ -110,20 +108,11 @@ impl Trial {
         let tests = String::from_iter(shell.read_file(SEEDS)?.split_whitespace());
         let mut trials = BTreeSet::from([Self::RepairTests]);
         trials.extend(UNIT_TESTED.map(Self::UnitTests));
-        let runs = [
-            ("passes", "", 100),
-            ("passes", ON_PAGED, 3),
-            ("passes_on_lanes", "", 100),
-            ("passes_on_paged", ON_PAGED, 100),
-            ("passes_on_paged", "", 3),
-        ];
-        for (function, suffix, percent) in runs {
-            for call in tests.split(&format!("{function}(Scenario::")).skip(1) {
-                let mut arguments = call.split(',');
-                let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
-                let seed = |seed| Self::Seed { seed, scenario: variant.to_kebab_case() + suffix };
-                trials.extend((0..(seeds.parse::<u64>().context(SEEDS)? * percent).div_ceil(100)).map(seed));
-            }
+        for call in tests.split("passes(Scenario::").skip(1) {
+            let mut arguments = call.split(',');
+            let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
+            let seed = |seed| Self::Seed { seed, scenario: variant.to_kebab_case() };
+            trials.extend((0..seeds.parse::<u64>().context(SEEDS)?).map(seed));
         }
         Ok(trials)
     }
@@ -184,9 +173,7 @@ impl Build {
     /// Names the first check or test that fails, if any does.
     fn failure(&self, trial: &Trial, bug: Option<&Bug>) -> Result<Option<String>> {
         let (target, arguments) = match trial {
-            Trial::Seed { seed, scenario } => {
-                ("tidewater-sim".into(), format!("{} --seed={seed} --count=1", scenario.replace(ON_PAGED, " --paged")))
-            }
+            Trial::Seed { seed, scenario } => ("tidewater-sim".into(), format!("{scenario} --seed={seed} --count=1")),
             Trial::UnitTests(name) => (format!("tidewater_{name}"), "--test-threads=1".into()),
             Trial::RepairTests => ("repairs".into(), "--test-threads=1".into()),
         };

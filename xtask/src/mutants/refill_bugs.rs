@@ -83,7 +83,7 @@ pub const REFILL_BUGS: &[Bug] = &[
     Bug {
         name: "Homes are not told who has adopted the vertices of an orphan",
         caught_in: "repaired-losses",
-        file: "crates/engine/compute/src/lanes/mod.rs",
+        file: "crates/engine/compute/src/cores/mod.rs",
         find: "arrived: refill.adopted.clone()",
         replace: "arrived: Vec::new()",
     },

@@ -2,12 +2,12 @@
 //!
 //! | Phase | Part |
 //! |---|---|
-//! | Apply updates | [`shard::Shard`] |
-//! | Compute | [`rounds::Programs`] |
+//! | Apply updates | [`lanes::apply::Shard`] |
+//! | Compute | [`lanes::rounds::Programs`] |
 //! | Publish | [`publish::Publisher`] |
 //! | Migrate | [`migrate::Migrator`] |
 //!
-//! A [`cores::Core`] puts the shard, the programs and the migrator together, and [`lanes`] has a second set of them.
+//! A [`cores::Core`] puts the shard, the programs and the migrator together.
 //!
 //! This crate knows neither the logs nor the store. The worker feeds it, and puts the phases in order.
 
@@ -20,12 +20,9 @@ pub mod lanes;
 mod limits;
 pub mod migrate;
 pub mod planning;
-pub mod protect;
 pub mod publish;
 pub mod rehearsal;
-pub mod repair;
 pub mod rounds;
-pub mod shard;
 mod sorting;
 
 pub use self::rounds::Catalog;

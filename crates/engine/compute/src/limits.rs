@@ -116,7 +116,7 @@ pub(crate) mod rounds_programs {
     pub(crate) const PROBES_PER_END_MIN: u64 = 256;
     /// Each round of a full run has at most this many slices,
     pub(crate) const SLICES_MAX: usize = 16;
-    /// On lanes a slice may be as large as so many instalments of an exchange,
+    /// A slice may be as large as so many instalments of an exchange,
     pub(crate) const SLICE_INSTALMENTS_MAX: usize = 8;
     /// if that is at most one part in so many of the memory that the worker has left.
     pub(crate) const ROOM_PER_SLICE_BYTE: usize = 8;
@@ -146,11 +146,6 @@ pub(crate) mod bulk {
     pub(crate) const BLOCK_ENDS: usize = if cfg!(test) { 4 } else { 1 << 10 };
     /// A lane makes ties of so many ends in one phase, which takes a few MiB.
     pub(crate) const PIECE_ENDS: usize = if cfg!(test) { 50 } else { 1 << 15 };
-}
-
-pub(crate) mod shard_staging {
-    /// So many take a fifth of what the graph will, which is free until its values are computed.
-    pub(crate) const ENDS_PER_VERTEX_MAX: usize = 4;
 }
 
 pub(crate) mod scrubber {

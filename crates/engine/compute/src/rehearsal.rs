@@ -1,10 +1,11 @@
-//! One program on a few workers in memory, through supersteps and moves that a test dictates. The cores,
+//! One program on a few workers in memory, through supersteps and moves that a test dictates. The core,
 //! migration and publishing are the real ones. There is no leader, log or checkpoint.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_host::Lanes;
+use tidewater_lanes::Store;
 use tidewater_model::{Change, Edge, Rank, VertexId};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
 use tidewater_programs::ProgramSpec;
@@ -14,12 +15,11 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary};
 use tidewater_protocol::settings::Settings;
 
-use crate::cores::{CoreKind, CoreMaker, PolicyMaker};
+use crate::cores::{CoreMaker, PolicyMaker};
+use crate::directory::address;
 use crate::exchange::{Channel, Outbox, Peers, SendBuffers, in_memory};
-use crate::migrate::MovableGraph;
 use crate::publish::Publisher;
 use crate::rounds::Catalog;
-use crate::shard::address;
 
 /// One superstep of a rehearsal.
 #[derive(Clone, Debug, Default)]
@@ -32,9 +32,8 @@ pub struct Act {
     pub moves: BTreeMap<VertexId, Rank>,
 }
 
-/// Returns what readers would be shown after each act. Workers that have lanes have from two to four.
+/// Returns what readers would be shown after each act. Workers have from two to four lanes.
 pub fn rehearse(
-    kind: CoreKind,
     catalog: &Catalog,
     program: &ProgramSpec,
     workers: usize,
@@ -43,7 +42,7 @@ pub fn rehearse(
     let settings = Settings { programs: vec![program.clone()], ..Settings::default() };
     let moves = VecDeque::from_iter(acts.iter().map(|act| act.moves.clone()));
     let policy: PolicyMaker = Arc::new(move |_, _| Box::new(Dictated { later: moves.clone(), now: BTreeMap::new() }));
-    let cores = CoreMaker { kind, catalog: catalog.clone(), policy: Some(policy), ..CoreMaker::default() };
+    let cores = CoreMaker { catalog: catalog.clone(), policy: Some(policy), ..CoreMaker::default() };
     let mut by_worker = contain(|| in_memory(workers, settings, async |peers| play(&cores, acts, peers).await))??;
     // The last worker has the ranking.
     let mut all = by_worker.pop().unwrap_or_default();
@@ -59,12 +58,12 @@ async fn play(cores: &CoreMaker, acts: &[Act], peers: Peers) -> Result<Vec<Resul
     let mut peers = peers.with_lanes(lanes);
     let mut publisher =
         Publisher::new(&peers, cores.catalog.schemas(&peers.epoch().settings.programs)?, &Arc::default());
-    let mut core = cores.empty(&peers)?;
+    let mut core = cores.empty(&peers);
     core.forget_results(&peers)?;
     let mut shown = Vec::new();
     for (act, superstep) in acts.iter().zip(1..) {
         if act.is_full_run {
-            core.begin_full_run().await?;
+            core.begin_full_run();
             core.forget_results(&peers)?;
             publisher.clear();
         }
@@ -99,15 +98,15 @@ struct Dictated {
     later: VecDeque<BTreeMap<VertexId, Rank>>,
 }
 
-impl<G: MovableGraph> Policy<G> for Dictated {
+impl Policy<Store> for Dictated {
     fn wants_step(&mut self, _: &[LoadReport]) -> bool {
         self.now = self.later.pop_front().unwrap_or_default();
         !self.now.is_empty()
     }
 
-    fn offer(&mut self, graph: &G, step: MigrationStep<'_>) -> Vec<Offer> {
+    fn offer(&mut self, graph: &Store, step: MigrationStep<'_>) -> Vec<Offer> {
         let offer = |(&id, &to): (&VertexId, &Rank)| {
-            let slot = graph.slot_of(id).filter(|&slot| graph.owns(slot))?;
+            let slot = graph.find(id).filter(|&slot| graph.owns(slot))?;
             (to != step.rank).then(|| Offer { to, vertices: vec![slot], request: Request { load: 1, score: 0.0 } })
         };
         self.now.iter().filter_map(offer).collect()

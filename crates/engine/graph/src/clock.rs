@@ -38,14 +38,6 @@ impl TimedWeight {
             Self::ByTick(ring) => ring.into_iter().fold(0, u32::saturating_add),
         }
     }
-
-    /// Without the calls that end at these ticks.
-    #[inline]
-    pub fn after_ticks(self, ticks: std::ops::Range<u64>) -> Self {
-        let Self::ByTick(mut ring) = self else { return self };
-        ticks.take(Window::TICKS).for_each(|tick| ring[index(tick)] = 0);
-        Self::by_tick(ring)
-    }
 }
 
 /// The window, if there is one, and stream time. They give a [`TimedWeight`] its meaning.

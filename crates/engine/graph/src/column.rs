@@ -4,8 +4,8 @@ use std::iter::repeat_n;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
+use crate::Pages;
 use crate::pages::ARC_BYTES;
-use crate::{Pages, prefetch};
 
 /// A vector whose clones share every page that neither has changed. It never moves its items as it grows.
 #[derive(Clone, Debug, Default)]
@@ -20,23 +20,11 @@ impl<T: Copy + Default> Column<T> {
         Self(pages.into_iter().collect())
     }
 
-    /// One with these items, and perhaps default ones after them.
-    pub(crate) fn of(items: impl ExactSizeIterator<Item = T>) -> Self {
-        Self::filled(items.len(), |draft| items.enumerate().for_each(|(index, item)| *draft.item(index) = item))
-    }
-
     /// Makes room for at least `length` items. New ones have the default value.
     pub(crate) fn grow(&mut self, length: usize) {
         while self.0.len() * page_items::<T>() < length {
             self.0.push(new_page());
         }
-    }
-
-    /// Fetches an item, and the counts of references that lie before its page.
-    #[inline]
-    pub(crate) fn prefetch_for_change(&self, index: usize) {
-        prefetch(&self[index]);
-        prefetch(&self[index - index % page_items::<T>()]);
     }
 
     pub(crate) fn catch_up(&mut self, source: &Self) {

@@ -5,7 +5,7 @@ use tidewater_model::{Mark, Rank, VertexId};
 
 use crate::activities::StoredActivity;
 use crate::clock::TimedWeight;
-use crate::{EdgePair, Graph, Neighbour, Slot, ensure_parity};
+use crate::{EdgePair, ensure_parity};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -75,49 +75,6 @@ impl Counts {
         mix_all([self.checksum_out, self.checksum_in, unpaired])
     }
 
-    /// The same as a sum, which changes by the same amount for the same change.
-    #[inline]
-    pub(crate) fn sum(&self) -> u32 {
-        let sums = [self.checksum_out, self.checksum_in, self.checksum_marks, self.checksum_times];
-        sums.into_iter().fold(self.checksum_activities, u64::wrapping_add) as u32
-    }
-
-    /// Whether these count just the marks that the graph has.
-    pub(crate) fn has_marks_of(&self, graph: &Graph) -> bool {
-        let mut found = Self::default();
-        graph.marked().for_each(|(slot, mark)| found.count_mark(Sign::ADD, graph.id(slot), Some(mark)));
-        found.checksum_marks == self.checksum_marks
-    }
-
-    /// Counts a whole graph.
-    pub(crate) fn of(graph: &Graph) -> Self {
-        Self::of_each(graph, |_, _, _| {})
-    }
-
-    /// The same, and tells `note` of each owned slot, with the [sum](Counts::sum) before and after it.
-    pub(crate) fn of_each(graph: &Graph, mut note: impl FnMut(Slot, u32, u32)) -> Self {
-        let (mut counts, owned) = (Self::default(), Vec::from_iter(graph.owned()));
-        for slot in graph.prefetching(&owned, |slot| graph.index().prefetch_id(slot)) {
-            let before = counts.sum();
-            counts.count_owned(Sign::ADD, graph.id(slot), graph.rank());
-            counts.count_vertices(Sign::ADD, graph.exists(slot).into());
-            counts.count_contents(graph, slot);
-            note(slot, before, counts.sum());
-        }
-        counts
-    }
-
-    /// Adds a slot's mark, activity and edges.
-    #[inline]
-    pub(crate) fn count_contents(&mut self, graph: &Graph, slot: Slot) {
-        let id = graph.id(slot);
-        self.count_mark(Sign::ADD, id, graph.mark(slot));
-        self.count_activity(Sign::ADD, id, graph.activities().get(slot));
-        graph.edge_pairs(slot).for_each(|Neighbour { other, edges }| {
-            self.count_edges(Sign::ADD, id, graph.id(other), edges, !graph.owns(other));
-        });
-    }
-
     /// Counts vertices that come or go.
     #[inline]
     pub fn count_vertices(&mut self, sign: Sign, vertices: u64) {
@@ -135,17 +92,6 @@ impl Counts {
     /// Counts a mark.
     pub fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
         sign.apply(&mut self.checksum_marks, mark.map_or(0, |mark| mix_all([id, mark as u64])));
-    }
-
-    /// Replaces an edge pair. Nearly always only one of its edges has changed, and the other is not hashed.
-    #[inline]
-    pub fn replace_edges(&mut self, id: VertexId, other: VertexId, [before, after]: [EdgePair; 2], is_cut: bool) {
-        if before.made != after.made {
-            self.replace_made([id, other], [before, after].map(|edges| (edges.made.weight(), edges.made)), is_cut);
-        }
-        if before.received != after.received {
-            self.replace_received([other, id], [before.received, after.received]);
-        }
     }
 
     /// Replaces the calls of an edge at its caller. They come with their weight.

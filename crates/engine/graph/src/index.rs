@@ -11,7 +11,7 @@ use tidewater_model::VertexId;
 use tidewater_model::hash::TableKey;
 
 pub use self::checked::CheckedIndex;
-pub(crate) use self::ids::Ids;
+use self::ids::Ids;
 use crate::check::crc;
 use crate::column::Column;
 use crate::parity::ensure_parity;
@@ -120,15 +120,6 @@ impl IdIndex {
         (first..self.slot_count).filter(|&slot| self.is_used(slot))
     }
 
-    /// The slots below [`IdIndex::slot_count`] that are not in use.
-    pub(crate) fn free_slots(&self) -> impl Iterator<Item = Slot> {
-        let words =
-            (0..self.slot_count).step_by(WORD_SLOTS).filter(|&first| self.free[first as usize / WORD_SLOTS].get() != 0);
-        words
-            .flat_map(|first| first..self.slot_count.min(first + WORD_SLOTS as Slot))
-            .filter(|&slot| !self.is_used(slot))
-    }
-
     /// Whether a slot holds an id.
     #[inline]
     pub fn is_used(&self, slot: Slot) -> bool {
@@ -139,11 +130,6 @@ impl IdIndex {
     #[inline]
     pub fn id(&self, slot: Slot) -> VertexId {
         self.ids.get(slot)
-    }
-
-    /// The id in every slot, for one who need not look any up.
-    pub(crate) fn ids(&self) -> &Ids {
-        &self.ids
     }
 
     /// The slot of an id.
@@ -186,19 +172,6 @@ impl IdIndex {
         (slot, true)
     }
 
-    /// Gives an id that has no slot a certain one, which must have been freed.
-    pub(crate) fn insert_at(&mut self, slot: Slot, id: VertexId) {
-        let (bucket, found) = self.probe(id);
-        assert!(
-            found.is_none() && slot < self.slot_count && !self.is_used(slot),
-            "a slot has one id, and an id one slot"
-        );
-        self.free[slot as usize / WORD_SLOTS].update(|word| word & !(1 << (slot as usize % WORD_SLOTS)));
-        self.length += 1;
-        self.layout_parity = self.folded_layout();
-        self.fill(bucket, slot, id);
-    }
-
     #[inline]
     fn fill(&mut self, bucket: usize, slot: Slot, id: VertexId) {
         self.ids.set(slot, id);
@@ -226,17 +199,6 @@ impl IdIndex {
         self.length -= 1;
         self.search_from = self.search_from.min(slot);
         self.layout_parity = self.folded_layout();
-    }
-
-    /// Frees many slots, having fetched their buckets and the ids of those that may move up.
-    pub fn remove_all(&mut self, slots: &[Slot]) {
-        for batch in slots.chunks(PREFETCH_BATCH) {
-            batch.iter().for_each(|&slot| self.prefetch_bucket(self.id(slot)));
-            for &slot in batch {
-                self.run(self.key.hash(self.id(slot))).for_each(|entry| self.prefetch_id(slot_of(entry)));
-            }
-            batch.iter().for_each(|&slot| self.remove(slot));
-        }
     }
 
     /// Gives back the memory of the free slots, if they are over half. Returns then, for each new slot, the old one.

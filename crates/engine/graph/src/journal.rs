@@ -6,12 +6,12 @@ mod buffer;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Mark;
-use tidewater_model::format::{append, take};
+use tidewater_model::format::append;
 
 pub use self::buffer::EntryBuffer;
-use crate::activities::{ActivityPatch, StoredActivity};
+use crate::activities::ActivityPatch;
 use crate::parts::Parts;
-use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, VertexRef};
+use crate::{Counts, EdgePair, VertexRef};
 
 const PART_BYTES: usize = 64 << 10;
 
@@ -33,18 +33,14 @@ pub enum Entry {
 /// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
 ///
 /// ```
-/// # use tidewater_graph::{Graph, Partition, Place, VertexRef};
-/// # use tidewater_model::Mark;
-/// let mut partition = Partition::new(Graph::new(0), None);
-/// let mut restored = Graph::clone(&partition);
-/// partition.journal().restart(1 << 20);
-/// partition.set_mark(VertexRef { id: 7, place: Place::new(0, false) }, Some(Mark::Flagged));
+/// # use tidewater_graph::{Counts, Journal};
+/// let (mut journal, entry) = (Journal::default(), Journal::closing_part(&Counts::default()));
+/// journal.restart(entry.len());
+/// journal.extend(&entry);
+/// assert_eq!(journal.restart(entry.len()).map(|parts| parts.concat()), Some(entry.clone()));
 ///
-/// for part in partition.journal().restart(1 << 20).expect("it is within its bound") {
-///     restored.replay(&part)?;
-/// }
-/// assert!(restored.index().slot(7).is_some_and(|slot| restored.is_flagged(slot)));
-/// # Ok::<(), tidewater_model::format::FormatError>(())
+/// (0..2).for_each(|_| journal.extend(&entry));
+/// assert_eq!(journal.restart(entry.len()), None);
 /// ```
 #[derive(Debug, Default)]
 pub struct Journal {
@@ -61,7 +57,7 @@ impl Journal {
     }
 
     /// One more part for a record that ends when the graph has these counts. An entry states a whole edge pair, and so
-    /// may carry what faulty memory made of it. [`Graph::checked`] then refuses the graph.
+    /// may carry what faulty memory made of it. Whoever loads it then refuses the graph.
     pub fn closing_part(counts: &Counts) -> Vec<u8> {
         let mut part = Vec::new();
         append(&mut part, &Entry::Seal(counts.seal()));
@@ -87,80 +83,4 @@ impl Journal {
             }
         }
     }
-
-    /// Adds an entry, if anything is being recorded.
-    #[inline]
-    pub fn record(&mut self, entry: impl FnOnce() -> Entry) {
-        if let Some(parts) = &mut self.parts {
-            parts.append(&entry());
-            if parts.bytes() > self.bytes_max {
-                self.parts = None;
-            }
-        }
-    }
-}
-
-/// Does again what a [`Journal`] recorded, up to the first entry that cannot be read. Returns how many bytes that took.
-pub(crate) fn replay(graph: &mut Graph, journal: &[u8]) -> usize {
-    let (mut rest, mut batch) = (journal, Vec::with_capacity(PREFETCH_BATCH));
-    loop {
-        batch.extend(std::iter::from_fn(|| take::<Entry>(&mut rest).ok()).take(PREFETCH_BATCH));
-        if batch.is_empty() {
-            return journal.len() - rest.len();
-        }
-        prefetch_for(graph, &batch);
-        batch.drain(..).for_each(|entry| redo(graph, entry));
-    }
-}
-
-fn prefetch_for(graph: &Graph, batch: &[Entry]) {
-    let vertices = batch.iter().filter_map(|entry| match entry {
-        Entry::EdgePair(vertex, ..) | Entry::Mark(vertex, _) | Entry::Place(vertex) => Some(vertex.id),
-        Entry::Activity(..) | Entry::Seal(_) => None,
-    });
-    let neighbours = batch.iter().filter_map(|entry| match entry {
-        Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
-        _ => None,
-    });
-    let mut owned = Vec::with_capacity(PREFETCH_BATCH);
-    graph.index().prefetch(vertices, |slot| {
-        graph.prefetch_place(slot);
-        if graph.owns(slot) {
-            graph.lists().prefetch_page(slot);
-            owned.push(slot);
-        }
-    });
-    graph.index().prefetch(neighbours, |slot| graph.prefetch_place(slot));
-    owned.into_iter().for_each(|slot| graph.lists().prefetch_for_change(slot));
-}
-
-fn redo(graph: &mut Graph, entry: Entry) {
-    let slot = match entry {
-        Entry::EdgePair(vertex, other, edges) => {
-            let (slot, other) = (graph.admit(vertex), graph.admit(other));
-            graph.set_edge_pair(slot, other, edges);
-            slot
-        }
-        Entry::Mark(vertex, mark) => {
-            let slot = graph.admit(vertex);
-            graph.set_mark(slot, mark);
-            slot
-        }
-        Entry::Activity(vertex, patch) => {
-            let slot = graph.admit(vertex);
-            // A patch that does not fit leaves the graph unlike its seal.
-            let bytes = patch.apply(graph.activities().get(slot).bytes).unwrap_or_default();
-            graph.activities_mut().set(slot, StoredActivity::of(&bytes));
-            slot
-        }
-        Entry::Place(vertex) => {
-            let slot = graph.admit(vertex);
-            if vertex.place.owner() != graph.rank() && graph.owns(slot) {
-                graph.disown(slot);
-            }
-            return;
-        }
-        Entry::Seal(seal) => return graph.expect_seal(seal),
-    };
-    graph.set_owned(slot, graph.is_remembered(slot));
 }

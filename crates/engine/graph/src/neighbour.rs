@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Rank, Weights};
+use tidewater_model::{Mark, Rank, VertexId, Weights};
 
 use crate::Slot;
 use crate::clock::TimedWeight;
@@ -48,6 +48,14 @@ impl Place {
     }
 }
 
+/// A vertex as workers name it to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct VertexRef {
+    pub id: VertexId,
+    pub place: Place,
+}
+
 /// The two directed edges between a vertex and a neighbour. Both ends keep their weights, but only an edge's caller
 /// knows when its calls were made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,4 +87,19 @@ pub struct Neighbour {
     pub other: Slot,
     /// The edges between the two.
     pub edges: EdgePair,
+}
+
+/// A vertex on its way to another worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigratedVertex {
+    /// The vertex, and its new place.
+    pub vertex: VertexRef,
+    /// Whether it is flagged or cleared.
+    pub mark: Option<Mark>,
+    /// Its neighbours, where they will be once everything has moved.
+    pub neighbours: Vec<(VertexRef, EdgePair)>,
+    /// Its counts of common neighbours, in the same order. Zeros at the end are left out.
+    pub common: Vec<u8>,
+    /// The bytes of its [`Activity`](tidewater_model::Activity).
+    pub activity: Vec<u8>,
 }

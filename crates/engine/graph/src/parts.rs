@@ -2,12 +2,6 @@
 //!
 //! One buffer would be copied each time it doubled, and could be freed only once all of it had been used.
 
-use serde::Serialize;
-use tidewater_model::format::append;
-
-/// More than any one item takes.
-const ITEM_BYTES: usize = 80;
-
 #[derive(Debug)]
 pub(crate) struct Parts {
     part_bytes: usize,
@@ -24,15 +18,6 @@ impl Parts {
     #[inline]
     pub(crate) fn bytes(&self) -> usize {
         self.full_bytes + self.open.len()
-    }
-
-    #[inline]
-    pub(crate) fn append(&mut self, item: &impl Serialize) {
-        if self.open.len() + ITEM_BYTES > self.part_bytes && !self.open.is_empty() {
-            self.full_bytes += self.open.len();
-            self.full.push(std::mem::replace(&mut self.open, Vec::with_capacity(self.part_bytes)));
-        }
-        append(&mut self.open, item);
     }
 
     /// Adds whole items, which stay in one part.

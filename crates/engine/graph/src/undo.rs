@@ -31,12 +31,8 @@ impl UndoStep {
 pub enum CannotUndo {
     #[error("no undo records were being kept")]
     NotRecording,
-    #[error("a full run cannot be undone")]
-    FullRun,
     #[error("the superstep changed too much to be undone")]
     TooLarge,
-    #[error("a compaction cannot be undone")]
-    Compacted,
     #[error("a program that converges or counts triangles cannot be undone")]
     Program,
     #[error("the checksums after undoing differ from the settled ones")]
@@ -103,18 +99,6 @@ impl<Record> UndoLog<Record> {
         self.gap = Some(reason);
     }
 
-    /// Notes that the slots have new numbers, which leaves any record naming the wrong ones.
-    pub fn note_compaction(&mut self) {
-        if !self.records.is_empty() {
-            self.gap.get_or_insert(CannotUndo::Compacted);
-        }
-    }
-
-    /// The records, oldest first.
-    pub fn records_mut(&mut self) -> &mut [Record] {
-        &mut self.records
-    }
-
     /// Empties the log. To undo, it first gives `restore` each record, newest first.
     ///
     /// It takes the log out of its container, so that `restore` can use the ordinary writes without their being recorded.
@@ -158,15 +142,5 @@ mod tests {
         assert_eq!(refusal(log.clone()), Some(CannotUndo::TooLarge));
         assert_eq!(refusal(log.step(UndoStep::Settle { bytes_max: 80 }, drop).unwrap()), None);
         assert_eq!(refusal(settled(0)), Some(CannotUndo::NotRecording));
-    }
-
-    #[test]
-    fn only_an_empty_log_survives_a_compaction() {
-        let mut log = settled(80);
-        log.note_compaction();
-        log.record(|| 7);
-        assert_eq!(refusal(log.clone()), None);
-        log.note_compaction();
-        assert_eq!(refusal(log), Some(CannotUndo::Compacted));
     }
 }

@@ -47,7 +47,6 @@ pub use region::{fetch, fetch_bytes};
 pub use snapshot::{Answer, Excerpt, ExcerptVertex, FrozenTies, Needs, Request, Snapshot, Vertices, Wanted};
 pub use store::Store;
 pub use table::Table;
-// What both cores have in common, down to the bytes of a checkpoint.
 pub use tidewater_graph::check::{self, crc};
 pub use tidewater_graph::{
     ActivityPatch, CannotUndo, Checked, Clock, Counts, EdgePair, Entry, EntryBuffer, Journal, MINUTE, MigratedVertex,

@@ -122,6 +122,29 @@ impl Store {
         self.lanes.get(self.layout.lane_of(slot))?.heads().get(self.layout.local(slot)).filter(|head| head.is_used())
     }
 
+    /// Whether a number is the slot of a vertex whose edges are here.
+    #[inline]
+    pub fn owns(&self, slot: Slot) -> bool {
+        self.used_head(slot).is_some_and(Head::is_owned)
+    }
+
+    /// The neighbours that an owned vertex has called.
+    pub fn callees(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        self.neighbours(slot).filter(|(_, weights)| weights.made > 0).map(|(callee, _)| callee)
+    }
+
+    /// Every owned vertex that is adjacent to this one, whether this one is owned or mirrored.
+    pub fn owned_neighbours(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let lane = self.lane(slot);
+        let owned = lane.ties(slot).others().iter().filter(|&&other| self.head(other).is_owned());
+        lane.tied(slot).iter().chain(owned).copied()
+    }
+
+    /// The owned vertices, lane by lane.
+    pub fn owned(&self) -> impl Iterator<Item = Slot> {
+        self.lanes.iter().flat_map(Lane::owned)
+    }
+
     /// Prepares for anything to do with a slot. Any number may be given.
     #[inline(always)]
     pub fn fetch_head(&self, slot: Slot) {

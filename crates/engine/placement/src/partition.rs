@@ -1,51 +1,9 @@
 //! A real partition, as a policy sees it.
 
-use tidewater_graph::{Graph, Partition};
 use tidewater_lanes::Store;
 use tidewater_model::{Rank, VertexId};
 
 use crate::{LocalGraph, Slot};
-
-impl LocalGraph for Partition {
-    fn slot_count(&self) -> Slot {
-        self.index().slot_count()
-    }
-
-    #[inline]
-    fn owner(&self, slot: Slot) -> Option<Rank> {
-        self.index().is_used(slot).then(|| self.place(slot).owner())
-    }
-
-    /// Asking whether the slot is in use would miss the cache once more.
-    #[inline]
-    fn owner_of_neighbour(&self, slot: Slot) -> Option<Rank> {
-        Some(self.place(slot).owner())
-    }
-
-    #[inline]
-    fn id(&self, slot: Slot) -> VertexId {
-        Graph::id(self, slot)
-    }
-
-    #[inline]
-    fn is_hub(&self, slot: Slot) -> bool {
-        self.place(slot).is_hub()
-    }
-
-    #[inline]
-    fn load(&self, slot: Slot) -> u64 {
-        Graph::load(self, slot)
-    }
-
-    #[inline]
-    fn for_each_neighbour(&self, slot: Slot, mut visit: impl FnMut(Slot, u32)) {
-        self.neighbour_slice(slot).iter().for_each(|(other, calls)| visit(other, calls.edges()));
-    }
-
-    fn prefetching(&self, slots: &[Slot]) -> impl Iterator<Item = Slot> {
-        Graph::prefetching(self, slots, |slot| self.prefetch_place(slot))
-    }
-}
 
 impl LocalGraph for Store {
     fn slot_count(&self) -> Slot {

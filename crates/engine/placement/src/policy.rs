@@ -117,15 +117,19 @@ pub struct Request {
 /// One worker's part in deciding the placement. It lives for as long as the workers stay the same.
 ///
 /// ```
-/// # use tidewater_graph::{Graph, Partition, Place};
-/// # use tidewater_model::Edge;
+/// # use tidewater_lanes::{Edit, Place, Store};
 /// # use tidewater_placement::{LoadReport, MigrationStep, Strategy};
 /// // Worker 0 has one vertex, and its five neighbours are all on worker 1.
-/// let mut partition = Partition::new(Graph::new(0), None);
-/// for dst in 1..=5 {
-///     partition.add_calls(Edge { src: 0, dst, weight: 1, time: 0 }, Place::new(0, false), Place::new(1, false));
+/// let mut partition = Store::new(0, 1, None);
+/// let lane = &mut partition.lanes_mut()[0];
+/// let (own, _) = lane.find_or_insert(0, Place::new(0, false));
+/// lane.make_owned(own);
+/// for id in 1..=5 {
+///     let (mirror, _) = lane.find_or_insert(id, Place::new(1, false));
+///     let at = lane.push_tie(own, mirror, 0);
+///     lane.edit_calls(own, at, Edit::Received(1));
 /// }
-/// let [mut sender, mut receiver] = [0, 1].map(|rank| Strategy::Adaptive.policy::<Partition>(rank, 42));
+/// let [mut sender, mut receiver] = [0, 1].map(|rank| Strategy::Adaptive.policy::<Store>(rank, 42));
 ///
 /// // Every worker sees the same load reports. These are of a larger graph, placed by hash.
 /// let report = LoadReport { vertices: 200, load: 1_000, edges: 400, cut_edges: 200, ..LoadReport::default() };
@@ -135,7 +139,7 @@ pub struct Request {
 ///     assert!(sender.wants_step(&loads) && receiver.wants_step(&loads));
 ///     offers = sender.offer(&partition, MigrationStep { rank: 0, loads: &loads, load_allowance: 100, effort: 1.0 });
 /// }
-/// assert_eq!((offers[0].to, partition.id(offers[0].vertices[0])), (1, 0));
+/// assert_eq!((offers[0].to, partition.head(offers[0].vertices[0]).id()), (1, 0));
 ///
 /// let step = MigrationStep { rank: 1, loads: &loads, load_allowance: 100, effort: 1.0 };
 /// assert_eq!(receiver.grant(&[offers[0].request], step), [true]);

@@ -46,8 +46,6 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
             memory_limit: None,
             catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
             policy: None,
-            core: Default::default(),
-            piece_inspector: None,
         };
         let worker = Worker::new(cluster.host(), config);
         cluster.serve(name.into(), worker.service());

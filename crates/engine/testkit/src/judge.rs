@@ -4,7 +4,6 @@ use std::fmt;
 
 use itertools::Itertools;
 use tidewater_compute::Catalog;
-use tidewater_compute::cores::CoreKind;
 use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_programs::plain::{Graph, Results};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec, Row, Schema};
@@ -14,9 +13,6 @@ use crate::case::Case;
 
 /// On graphs this small, a program that is still changing after so many rounds is taken never to stop.
 pub(crate) const PATIENCE: usize = 5_000;
-
-/// They take different shortcuts, so a program that promises too much may fail on only one.
-const CORES: [CoreKind; 2] = [CoreKind::Paged, CoreKind::Lanes];
 
 pub(crate) struct Judge<'a> {
     catalog: &'a Catalog,
@@ -65,12 +61,12 @@ impl<'a> Judge<'a> {
                 },
             }
         }
-        CORES.into_iter().find_map(|core| match rehearse(core, self.catalog, &self.program, case.workers, &acts) {
+        match rehearse(self.catalog, &self.program, case.workers, &acts) {
             Err(failure) => Some(Finding::EngineFailure(failure.to_string())),
             Ok(shown) => due.iter().zip(&shown).zip(1..).find_map(|((due, shown), superstep)| {
                 self.difference(due, shown).map(|difference| Finding::Inexact(superstep, difference))
             }),
-        })
+        }
     }
 
     pub(crate) fn advise(&self, case: &Case, finding: &Finding) -> &'static str {
@@ -79,10 +75,10 @@ impl<'a> Judge<'a> {
         let acts = case.acts();
         let graph = graph_after(&acts);
         let is_pure = (0..8).map(|_| self.run(&graph)).all_equal();
-        let at_once = |core| {
+        let at_once = || {
             let changes = acts.iter().flat_map(|act| act.changes.clone()).collect();
             let full_run = Act { changes, is_full_run: true, ..Act::default() };
-            rehearse(core, self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
+            rehearse(self.catalog, &self.program, case.workers, &[full_run]).ok()?.pop()
         };
         match finding {
             Finding::PlainFailure(..) => "A cluster would switch it off, or if it never settles, stop making progress.",
@@ -91,7 +87,7 @@ impl<'a> Judge<'a> {
                 "Neighbours come in no particular order, so no result may depend on it. Settle ties by value or by id, \
                  and add up whole numbers, since sums of floats depend on their order."
             }
-            _ if CORES.into_iter().all(|core| at_once(core) == self.run(&graph).ok()) => {
+            _ if at_once() == self.run(&graph).ok() => {
                 "From scratch the engine agrees with the plain run, so a shortcut promises too much. Look at \
                  `distinguishes`, and at `set_margin`, `update_margin` and `update_outcome`, or at `stands`."
             }

@@ -1,7 +1,7 @@
 //! Testing a vertex program of one's own, with one call in a unit test.
 //!
 //! [`check`] makes up small graphs, and histories of changes to them. It runs the program through each on the real
-//! engine, on each core, with several workers and with vertices moving between them, and after every superstep compares the results
+//! engine, with several workers and with vertices moving between them, and after every superstep compares the results
 //! with a [plain run](tidewater_programs::plain) from scratch. A history that fails is shrunk before it is shown.
 //!
 //! ```

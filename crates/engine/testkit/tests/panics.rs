@@ -3,7 +3,6 @@
 #![cfg(test)]
 
 use tidewater_compute::Catalog;
-use tidewater_compute::cores::CoreKind;
 use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_model::{Change, Edge, VertexId, Weights};
 use tidewater_programs::*;
@@ -75,9 +74,7 @@ fn each_is_blamed_on_its_program() {
             .with_converging("wcc", move |_| Ok(Cracked(Wcc, method)))
             .with_triangles("lcc", move |_| Ok(Cracked(Lcc, method)));
         let cause = if method == "misfit" { Cause::Misfit } else { Cause::Panic };
-        for core in [CoreKind::Paged, CoreKind::Lanes] {
-            let failure = rehearse(core, &catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
-            assert_eq!(failure.map(|it| (it.program, it.cause)), Some((name.into(), cause)), "{method} on {core:?}");
-        }
+        let failure = rehearse(&catalog, &name.into(), 2, &acts).err().and_then(|error| error.failure());
+        assert_eq!(failure.map(|it| (it.program, it.cause)), Some((name.into(), cause)), "{method}");
     }
 }

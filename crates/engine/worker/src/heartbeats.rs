@@ -34,7 +34,7 @@ impl Heartbeats {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
             name: worker.config.member.name.clone(),
-            build: worker.config.build_and_core(),
+            build: worker.config.build,
             is_spare: worker.config.is_spare,
             memory_limit: worker.config.memory_limit,
             coordinators: worker.config.coordinators.clone(),

@@ -9,10 +9,9 @@ use std::time::Duration;
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidewater_compute::cores::{Core, CoreMaker, Loaded, PagedCore};
+use tidewater_compute::cores::{Core, CoreMaker};
 use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use tidewater_compute::lanes::apply;
-use tidewater_compute::shard::Shard;
+use tidewater_compute::lanes::apply::Shard;
 use tidewater_host::{RETRY_PAUSE, Runtime};
 use tidewater_model::{Position, Rank};
 use tidewater_protocol::control::ControlState;
@@ -28,19 +27,14 @@ const SERVED_ITEMS: usize = 1 << 18;
 
 /// What a worker has left of an epoch that has ended.
 pub(crate) struct KeptGraph {
-    pub graph: Kept,
+    /// As it was when its work was dropped.
+    pub graph: Shard,
     /// The superstep that the shard is at, if that was staged and not yet settled.
     pub staged: Option<Point>,
     /// The one to which it can be undone.
     pub settled: Point,
     /// Only on the leader. It is at the settled superstep, or before it.
     pub sequencer: Option<Sequencer>,
-}
-
-/// A core's graph, as it was when its work was dropped.
-pub(crate) enum Kept {
-    Paged(Box<Shard>),
-    Lanes(Box<apply::Shard>),
 }
 
 /// A superstep from which a new epoch could go on.
@@ -54,7 +48,7 @@ pub(crate) struct Point {
 
 /// A kept graph that every worker has fitted to the new epoch.
 pub(crate) struct Resumed {
-    pub core: Box<dyn Core>,
+    pub core: Core,
     pub point: Point,
     /// Only on the new leader, which has yet to take it up to that point.
     pub sequencer: Option<Sequencer>,
@@ -84,10 +78,7 @@ impl KeptGraph {
 
     /// Serves the readers of a graph's pins for as long as it is kept here, since no other thread may read lanes.
     pub(crate) async fn serve(kept: &Mutex<Option<Box<Self>>>, runtime: &dyn Runtime) {
-        let serve = || match kept.lock().as_deref() {
-            Some(Self { graph: Kept::Lanes(shard), .. }) => Some(shard.store().serve(SERVED_ITEMS)),
-            _ => None,
-        };
+        let serve = || kept.lock().as_ref().map(|kept| kept.graph.store().serve(SERVED_ITEMS));
         while let Some(is_any_left) = serve() {
             runtime.sleep(if is_any_left { Duration::from_millis(1) } else { RETRY_PAUSE }).await;
         }
@@ -119,15 +110,11 @@ impl KeptGraph {
         Ok(fitted.filter(|_| inbox.sum::<Unfit>().0 == 0).map(|(core, point)| Resumed { core, point, sequencer }))
     }
 
-    fn go_to(self, stable: Proof, cores: &CoreMaker, peers: &Peers) -> Option<(Box<dyn Core>, Point)> {
+    fn go_to(self, stable: Proof, cores: &CoreMaker, peers: &Peers) -> Option<(Core, Point)> {
         let Self { mut graph, staged, settled, .. } = self;
-        let mut undo = || match &mut graph {
-            Kept::Paged(shard) => shard.undo().is_ok(),
-            Kept::Lanes(shard) => shard.undo().is_ok(),
-        };
         let point = match staged.filter(|staged| staged.proof == stable) {
             Some(staged) => staged,
-            None => (settled.proof == stable && undo()).then_some(settled)?,
+            None => (settled.proof == stable && graph.undo().is_ok()).then_some(settled)?,
         };
         let mut new_ranks: Vec<Rank> = vec![0; point.epoch.rank_count()];
         for old in point.epoch.ranks() {
@@ -136,14 +123,9 @@ impl KeptGraph {
         if point.epoch.members.len() != peers.worker_count() {
             return None;
         }
-        let core: Box<dyn Core> = match graph {
-            Kept::Paged(shard) => Box::new(PagedCore::new(cores, peers, shard.into_epoch(peers, &new_ranks)?)),
-            Kept::Lanes(shard) => {
-                let (seal, mut store) = (shard.counts().seal(), shard.into_store());
-                store.reassign(peers.rank(), |mirror| new_ranks.get(mirror.place.owner()).copied().unwrap_or(0));
-                cores.open(peers, Loaded::Lanes(store)).ok().filter(|core| core.counts().seal() == seal)?
-            }
-        };
-        Some((core, point))
+        let (seal, mut store) = (graph.counts().seal(), graph.into_store());
+        store.reassign(peers.rank(), |mirror| new_ranks.get(mirror.place.owner()).copied().unwrap_or(0));
+        let core = cores.open(peers, store);
+        (core.counts().seal() == seal).then_some((core, point))
     }
 }

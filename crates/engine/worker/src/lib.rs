@@ -40,14 +40,12 @@ use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
 use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
 use tidewater_compute::cores::CoreMaker;
-pub use tidewater_compute::cores::{CoreKind, PolicyMaker};
+pub use tidewater_compute::cores::PolicyMaker;
 use tidewater_compute::exchange::{Mailbox, Peers};
 use tidewater_compute::migrate::LastPlan;
-use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::{Pins, ResultVersions};
-use tidewater_graph::Partition;
 use tidewater_host::{Address, Host, Service, Store, Task, race};
-use tidewater_model::{Position, Superstep};
+use tidewater_model::Position;
 use tidewater_protocol::containment::contain_async;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
@@ -62,9 +60,6 @@ use crate::service::WorkerService;
 use crate::status::EpochStatus;
 use crate::store_proxy::StoreProxy;
 use crate::superstep::Driver;
-
-/// Is shown a worker's partition, and the pieces that it holds of others, after each superstep.
-pub type PieceInspector = Arc<dyn Fn(&Peers, Superstep, &Partition, &Protector) + Send + Sync>;
 
 /// What is particular to one worker. Everything else comes with the epoch.
 #[derive(Clone)]
@@ -84,19 +79,8 @@ pub struct WorkerConfig {
     /// Tells its code from any other. Workers share an epoch only if they have the same, since two builds may compute
     /// different things under one program's name, and together they would give the results of neither.
     pub build: u64,
-    /// What it computes with. Another core counts as another build.
-    pub core: CoreKind,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
-    /// For a simulator. A worker that has one also checks each undo against a digest.
-    pub piece_inspector: Option<PieceInspector>,
-}
-
-impl WorkerConfig {
-    /// What coordinators are told of its code.
-    fn build_and_core(&self) -> u64 {
-        self.build ^ self.core as u64
-    }
 }
 
 /// What a worker can tell a monitor of itself.
@@ -132,9 +116,7 @@ pub struct WorkerVitals {
 ///     memory_limit: None,
 ///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
 ///     build: 0,
-///     core: Default::default(),
 ///     policy: None,
-///     piece_inspector: None,
 /// };
 /// let worker = Worker::new(cluster.host(), config);
 /// cluster.serve("third".into(), worker.service());
@@ -182,7 +164,6 @@ impl Worker {
             leader_requests: Arc::default(),
             versions: Arc::default(),
             cores: CoreMaker {
-                kind: config.core,
                 catalog: config.catalog.clone(),
                 policy: config.policy.clone(),
                 last_plan: LastPlan::default(),

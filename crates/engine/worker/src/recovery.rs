@@ -24,7 +24,7 @@ use crate::timing::PhaseTimer;
 
 /// What the first superstep starts from.
 pub(crate) struct Recovered {
-    pub core: Box<dyn Core>,
+    pub core: Core,
     /// Only on worker 0.
     pub leader: Option<Leader>,
     /// Only if a newer checkpoint was passed over for want of the store.
@@ -76,7 +76,7 @@ pub(crate) async fn recover(
     let kept = control.checkpoints_to_load(epoch.replica);
     let (loader, mut timer) =
         (Loader::new(&host, peers.memory()), PhaseTimer::start_aloud(&host.runtime, "a recovery"));
-    let start = |peers: &Peers, core: Box<dyn Core>, sequencer| {
+    let start = |peers: &Peers, core: Core, sequencer| {
         let edges = core.counts().edges_out * peers.size() as u64;
         let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));
         (core, leader)
@@ -94,7 +94,7 @@ pub(crate) async fn recover(
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
     let (mut checkpoints, mut has_store_failed) = (kept.clone(), false);
-    let shape = Shape::of(cores.kind, peers);
+    let shape = Shape::of(peers);
     let (cutoff, (mut core, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
             // Once the log has been trimmed, nothing else can stand in for the store, so they are all tried again.
@@ -103,11 +103,11 @@ pub(crate) async fn recover(
                 loader.renew_patience();
                 continue;
             }
-            break (0, start(peers, cores.empty(peers)?, Sequencer::default()));
+            break (0, start(peers, cores.empty(peers), Sequencer::default()));
         };
         let started = match Restored::read(&loader, checkpoint, peers, &shape, |stage| timer.end(stage)).await {
             Ok(Restored { graph, handover, sequencer }) => {
-                Some((start(peers, cores.open(peers, graph)?, sequencer), handover))
+                Some((start(peers, cores.open(peers, graph), sequencer), handover))
             }
             // An older checkpoint and a longer replay would take no less.
             Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),

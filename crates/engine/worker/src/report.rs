@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::cores::Holding;
+use tidewater_compute::directory::Checksums;
 use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
-use tidewater_compute::protect::Protection;
-use tidewater_compute::shard::{Checksums, CompactionVotes};
 use tidewater_placement::LoadReport;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -52,12 +51,11 @@ impl Reporter {
         let (late_milliseconds, runtime) = (peers.lateness().own_milliseconds(), &peers.host().runtime);
         let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
-        let Holding { load, marks, marks_by_token: mut by_token, program_slot_bytes, piece_bytes } = holding;
+        let Holding { load, marks, marks_by_token: mut by_token, program_slot_bytes } = holding;
         by_token.sort_by_key(|&(_, count)| count);
         let report = WorkerReport {
             share: load,
             resident_mebibytes: runtime.resident_bytes() >> 20,
-            piece_mebibytes: piece_bytes >> 20,
             limit_mebibytes: memory_limit.map(|limit| limit >> 20),
             marks,
             busy_milliseconds: busy.as_millis() as u64,
@@ -68,7 +66,7 @@ impl Reporter {
         self.log.send(peers, report, outbox);
         let is_full = are_slots_full(&load)
             || memory_limit.is_some_and(|limit| {
-                committed_bytes(report.needed_bytes(), &load, limit) >= limit / 100 * FULL_PERCENT
+                committed_bytes(report.resident_bytes(), &load, limit) >= limit / 100 * FULL_PERCENT
             });
         outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
     }
@@ -113,12 +111,8 @@ pub(crate) fn summarise(
         // With no edge left to expire, a refusal would last for ever. Gateways still take only a batch at a time.
         is_memory_full: usage.full_workers > 0 && workers.iter().any(|worker| worker.share.edges > 0),
         are_checkpoints_failing: inbox.sum::<SaveProgress>().failing > 0,
-        // Readers are told that placement is at work until the stall of adopting a compacted copy is over.
-        is_placing: !is_placement_settled
-            || peers.epoch().term.resizing.is_some()
-            || inbox.sum::<CompactionVotes>().is_pending(),
-        protected_workers: inbox.sum::<Protection>().protected() + inbox.sum::<Protected>().0,
-        is_copying_pieces: inbox.sum::<Protection>().is_pending(),
+        is_placing: !is_placement_settled || peers.epoch().term.resizing.is_some(),
+        protected_workers: inbox.sum::<Protected>().0,
         duration,
         workers,
     }

@@ -76,7 +76,6 @@ fn edit_figures(report: &mut WorkerReport, mut edit: impl FnMut(&mut u64)) {
         share:
             LoadReport { vertices, load, edges, cut_edges, mirrors, signal: Signal { figures, passes }, is_vacant: _ },
         resident_mebibytes,
-        piece_mebibytes,
         limit_mebibytes,
         marks,
         busy_milliseconds,
@@ -88,7 +87,7 @@ fn edit_figures(report: &mut WorkerReport, mut edit: impl FnMut(&mut u64)) {
     [busy_milliseconds, late_milliseconds, vertices, load, edges, cut_edges, mirrors, resident_mebibytes]
         .into_iter()
         .chain(figures)
-        .chain([piece_mebibytes, marks, passes, program_slot_bytes, &mut limit])
+        .chain([marks, passes, program_slot_bytes, &mut limit])
         .chain(most_marks.iter_mut().flat_map(|(token, count)| [token, count]))
         .for_each(&mut edit);
     *limit_mebibytes = limit.checked_sub(1);

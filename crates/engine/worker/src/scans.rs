@@ -115,7 +115,7 @@ impl ScanScheduler {
                 let mut has_more = true;
                 for _ in (0..TURN_STEPS_MAX).take_while(|&taken| taken == 0 || runtime.now() < began + TURN) {
                     has_more = step(&mut scanner, &pinned, &mut charge);
-                    if !has_more || scanner.is_waiting(&pinned) {
+                    if !has_more || scanner.is_waiting() {
                         break;
                     }
                 }

@@ -162,11 +162,6 @@ impl EpochStatus {
         });
     }
 
-    /// Notes that the present superstep cannot be undone, so that no coordinator tries a repair.
-    pub(crate) fn note_unprotected(&self) {
-        self.state.with(|state| state.term.protected_workers = 0);
-    }
-
     /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.
     pub(crate) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
         self.state.with(|state| {
@@ -195,9 +190,9 @@ impl EpochStatus {
         Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) }
     }
 
-    /// Notes whether the core with which this worker takes part in `epoch` can be refilled.
-    pub(crate) fn note_can_refill(&self, epoch: &Epoch, can_refill: bool) {
-        self.state.with(|state| state.term.can_refill |= can_refill && state.epoch_number() == epoch.number);
+    /// Notes that this worker has a graph with which to take part in repairs of `epoch`.
+    pub(crate) fn note_can_refill(&self, epoch: &Epoch) {
+        self.state.with(|state| state.term.can_refill |= state.epoch_number() == epoch.number);
     }
 
     pub(crate) fn note_store(&self, epoch: &Epoch, store: &Arc<MissingObjects>) {
@@ -346,7 +341,7 @@ mod tests {
             let status = EpochStatus::new(&MemoryCluster::default().host().runtime, epoch.member(rank), 0);
             status.adopt(0, before.clone());
             status.next_assignment().now_or_never().unwrap();
-            status.note_can_refill(&epoch, true);
+            status.note_can_refill(&epoch);
             status.ask_for_repair(&epoch, &EpochError::Silent(1));
             assert!(status.is_at_work().is_err() && status.adopt(0, after.clone()) && status.is_at_work().is_ok());
             let news = [status.next_repair().now_or_never(), status.next_assignment().now_or_never()];

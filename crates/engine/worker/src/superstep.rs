@@ -13,11 +13,11 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use futures::{FutureExt, TryFutureExt};
 use tidewater_compute::cores::Core;
+use tidewater_compute::directory::Checksums;
 use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Migration;
 use tidewater_compute::publish::{Published, Publisher};
 use tidewater_compute::rounds::Publication;
-use tidewater_compute::shard::Checksums;
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::ensure_parity;
 use tidewater_host::race;
@@ -58,11 +58,11 @@ impl Aggregate for Overlap {
 }
 
 /// The CRC of the settings on which results depend, by which a change in their memory is noticed.
-fn settings_crc(peers: &Peers, core: &mut dyn Core) -> CrcHasher {
+fn settings_crc(peers: &Peers, core: &mut Core) -> CrcHasher {
     let mut state = CrcHasher::default();
     let epoch = peers.epoch();
     (epoch.settings.window, &epoch.settings.programs, epoch.home_key, &epoch.term.buckets).hash(&mut state);
-    (peers.rank(), core.graph().rank()).hash(&mut state);
+    (peers.rank(), core.graph().store().rank()).hash(&mut state);
     state
 }
 
@@ -71,12 +71,11 @@ pub(crate) struct Driver<'a> {
     worker: &'a WorkerState,
     peers: &'a mut Peers,
     waves: Waves,
-    core: Box<dyn Core>,
+    core: Core,
     publisher: Publisher,
     /// The last superstep's results, while the leader is logging it as complete.
     completing: Option<Arc<Published>>,
     checkpointer: Checkpointer,
-    /// Empty on the core `paged`.
     tails: Tails,
     /// The present superstep, from its staging here until every worker is known to have staged it.
     staged: Option<Staged>,
@@ -103,7 +102,7 @@ impl<'a> Driver<'a> {
         let is_joining = peers.epoch().term.number > 0;
         let mut repair = peers.epoch().term.is_repair().then(|| (Arc::clone(peers.epoch()), control.clone()));
         let Recovered { mut core, leader, fallback } = match is_joining {
-            true => Recovered { core: worker.cores.empty(peers)?, leader: None, fallback: None },
+            true => Recovered { core: worker.cores.empty(peers), leader: None, fallback: None },
             false => Box::pin(recover(peers, &worker.cores, control, kept, &worker.leader_requests)).await?,
         };
         let mut driver = Self {
@@ -115,14 +114,14 @@ impl<'a> Driver<'a> {
             staged: None,
             settled: None,
             saved_sequencer: SavedSequencer::default(),
-            settings_crc: settings_crc(peers, &mut *core),
+            settings_crc: settings_crc(peers, &mut core),
             worker,
             peers,
             core,
             reporter,
             leader,
         };
-        worker.status.note_can_refill(driver.peers.epoch(), driver.core.as_lanes().is_some());
+        worker.status.note_can_refill(driver.peers.epoch());
         if is_joining && repair.is_none() {
             driver.forget_results()?;
             driver.begin_term().await?;
@@ -168,25 +167,25 @@ impl<'a> Driver<'a> {
         // On an idle cluster, this is where everyone waits.
         let idling = self.core.idle().map_ok(|never| match never {});
         let first = race(idling, self.waves.next(self.peers, &mut self.leader)).await?;
-        self.settle()?;
+        self.settle();
         let mut timer = SuperstepTimer::start(self.peers);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
 
         let mut is_full_run = first.wave.is_full_run;
         if is_full_run {
-            self.begin_full_run().await?;
+            self.core.begin_full_run();
+            self.forget_results()?;
         }
-        let mut plan = self.waves.apply(first, self.peers, &mut self.leader, &mut *self.core).await?;
+        let mut plan = self.waves.apply(first, self.peers, &mut self.leader, &mut self.core).await?;
         if !is_full_run && self.core.is_full_run() {
             // Too many calls have left the window to follow them one by one.
             is_full_run = true;
-            self.stop_recording();
             self.forget_results()?;
         }
         timer.end("apply", self.peers);
         if plan.has_import {
-            self.core.order_import(self.peers).await?;
+            self.core.order_import(self.peers);
             timer.end("order", self.peers);
         }
 
@@ -194,7 +193,7 @@ impl<'a> Driver<'a> {
         timer.end("compute", self.peers);
 
         let created = self.core.created_count();
-        self.peers.memory().ensure_room_for_step(created, 0)?;
+        self.peers.memory().ensure_room_for_step(created)?;
         let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
         if let Some(leader) = &mut self.leader {
             self.core.serving(leader.await_completion()).await?;
@@ -211,23 +210,16 @@ impl<'a> Driver<'a> {
         let (unconverged, is_settled) = (self.core.unconverged(), self.core.is_placement_settled());
         let reports = (&inbox, self.reporter.receive(self.peers, &inbox)?);
         let summary = Arc::new(summarise(self.peers, &plan, reports, unconverged, is_settled, timer.elapsed()));
-        self.core.absorb_reports(self.peers, &summary, &inbox)?;
+        self.core.absorb_reports(&summary);
         timer.end("commit", self.peers);
 
         // A full run's rows are in the table already.
-        self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
+        self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created })?;
         self.publish(&plan, &summary, inbox, is_full_run).await?;
-        if let Some((inspect, core)) = self.worker.config.piece_inspector.as_ref().zip(self.core.as_paged()) {
-            inspect(self.peers, plan.superstep, core.partition(), core.protector());
-        }
         timer.end("publish", self.peers);
 
-        // Adopting a compacted copy cannot be undone, so it comes straight after the superstep has been settled.
-        if self.core.as_paged().is_some() {
-            self.await_all_staged().await?;
-        }
-        self.core.tidy().await?;
-        timer.end("compact", self.peers);
+        self.core.tidy();
+        timer.end("tidy", self.peers);
 
         self.migrate(&plan, &summary).await?;
         timer.end("migrate", self.peers);
@@ -241,12 +233,6 @@ impl<'a> Driver<'a> {
     }
 
     /// Forgets every result, so that this superstep computes all of them anew.
-    async fn begin_full_run(&mut self) -> Result<(), EpochError> {
-        self.stop_recording();
-        self.core.begin_full_run().await?;
-        self.forget_results()
-    }
-
     fn forget_results(&mut self) -> Result<(), EpochError> {
         self.core.forget_results(self.peers)?;
         self.publisher.clear();
@@ -260,12 +246,11 @@ impl<'a> Driver<'a> {
         results: Vec<Publication>,
         overdue: Overdue,
     ) -> Result<Inbox, EpochError> {
-        ensure_parity(settings_crc(self.peers, &mut *self.core) == self.settings_crc);
+        ensure_parity(settings_crc(self.peers, &mut self.core) == self.settings_crc);
         let Self { peers, core, publisher, checkpointer, tails, reporter, leader, .. } = self;
         let mut outbox = core.commit(peers, publisher, results).await?;
         checkpointer.check()?;
-        let has_tails = core.as_lanes().is_some();
-        let cut = has_tails.then(|| tails.cut(peers, core.graph(), plan.barrier));
+        let cut = tails.cut(peers, core.graph(), plan.barrier);
         if let Some(barrier) = plan.barrier {
             checkpointer.save(barrier, core.graph(), leader.as_ref().map(Leader::sequencer));
         }
@@ -275,16 +260,14 @@ impl<'a> Driver<'a> {
         reporter.report(peers, core.holding(), waited_as_leader, &mut outbox);
         checkpointer.report(core.graph(), &mut outbox);
         // After that report, so that the leader never stops waiting for an upload of which a holder has yet to hear.
-        cut.into_iter().for_each(|cut| tails.send(peers, cut, checkpointer.chain(), &mut outbox));
-        core.report(peers, &mut outbox)?;
+        tails.send(peers, cut, checkpointer.chain(), &mut outbox);
+        core.report(peers, &mut outbox);
         outbox.add(overdue);
         if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
             outbox.add(Overlap(1));
         }
         let inbox = core.serving(peers.exchange(outbox)).await?;
-        if has_tails {
-            tails.receive(&inbox)?;
-        }
+        tails.receive(&inbox)?;
         Ok(inbox)
     }
 
@@ -311,7 +294,7 @@ impl<'a> Driver<'a> {
             // Once it is logged as complete, any gateway may show it.
             let (versions, proof) = (Arc::clone(&self.worker.versions), staged.proof());
             leader.begin_completion(move || drop(versions.complete(proof)));
-            self.settle()?;
+            self.settle();
         }
         // A full run's table shares no pages with the one before it, which should be freed at once.
         if inbox.sum::<Overlap>().0 > 0 && !is_full_run {
@@ -322,7 +305,7 @@ impl<'a> Driver<'a> {
                 self.core.serving(leader.await_completion()).await?;
             }
             self.core.serving(self.publisher.complete(self.peers, staged)).await?;
-            self.settle()?;
+            self.settle();
         }
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
@@ -336,7 +319,8 @@ impl<'a> Driver<'a> {
         if self.peers.has_told_leader() {
             self.core.serving(self.peers.exchange_by_leader(Outbox::default())).await?;
         }
-        self.settle()
+        self.settle();
+        Ok(())
     }
 
     /// Runs a migration step, unless it must wait, and tells the leader which.
@@ -347,9 +331,7 @@ impl<'a> Driver<'a> {
         // A resize goes on however short memory is, since it may be the remedy.
         let is_short = fitting < EFFORT_MIN && self.peers.epoch().term.resizing.is_none();
         let effort = effort.min(fitting.max(EFFORT_MIN));
-        let placing = if self.core.is_compacting() {
-            Placing::Compaction
-        } else if load_allowance == 0 {
+        let placing = if load_allowance == 0 {
             self.core.put_off_migration();
             Placing::PutOff
         } else if is_short {

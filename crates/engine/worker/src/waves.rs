@@ -61,7 +61,7 @@ impl Waves {
         mut received: Received,
         peers: &mut Peers,
         leader: &mut Option<Leader>,
-        core: &mut dyn Core,
+        core: &mut Core,
     ) -> Result<SuperstepPlan, EpochError> {
         let mut chunks = ChunkReader::new(peers, received.wave.purpose != Purpose::Apply);
         if received.wave.purpose != Purpose::Apply {

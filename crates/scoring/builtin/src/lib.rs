@@ -59,15 +59,13 @@ pub fn scorers() -> Scorers {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_compute::rounds::Programs;
-    use tidewater_protocol::epoch::Homes;
     use tidewater_protocol::memory::SCORE_SLOT_BYTES;
 
     use super::*;
 
     #[test]
     fn one_score_adds_nothing_to_the_charge_for_a_write_and_many_rounds_do() {
-        let bytes = |name: &str| Programs::new(&catalog(), &[name.into()], Homes::SINGLE).unwrap().slot_bytes();
+        let bytes = |name: &str| catalog().slot_bytes(&[name.into()]).unwrap();
         assert_eq!(["fraud", "suspicion", "pagerank:40"].map(|it| bytes(it) > SCORE_SLOT_BYTES), [false, false, true]);
     }
 }

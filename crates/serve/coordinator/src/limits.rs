@@ -139,7 +139,7 @@ pub(crate) mod membership {
     /// About how long results stall for each vertex of one worker's share, in a recovery and in a repair.
     pub(crate) const RECOVERY_PER_VERTEX: Duration = Duration::from_micros(300);
     pub(crate) const REPAIR_PER_VERTEX: Duration = Duration::from_micros(15);
-    /// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
+    /// After a repair the survivors work off a backlog, and resizing waits this long for that.
     pub(crate) const CATCHING_UP: Duration = Duration::from_secs(2);
 }
 
@@ -214,7 +214,7 @@ pub(crate) mod resizing {
 pub(crate) mod roster {
     use super::Duration;
 
-    /// Fewer workers need no pieces and fewer mirrors, and load a compact graph. That may divide its need by this much.
+    /// Fewer workers need fewer mirrors, and load a compact graph. That may divide its need by this much.
     pub(crate) const OVERESTIMATE_MAX: usize = 2;
     /// Workers that would do only in that case wait this long for the missing ones.
     pub(crate) const DOUBTFUL_WAIT: Duration = Duration::from_secs(90);

@@ -7,8 +7,8 @@ use crate::worker_pool::WorkerPool;
 
 /// Whether `chosen` could recover as the present members did, who have neither read from the store nor saved there.
 ///
-/// They used their own disks and the log. `chosen` have all of those disks. On `lanes` a survivor may also have used
-/// its copies of a lost worker's share, which a newcomer cannot get at. So there, only the `former` members are let back in.
+/// They used their own disks and the log. `chosen` have all of those disks. A survivor may also have used
+/// its copies of a lost worker's share, which a newcomer cannot get at. So only the `former` members are let back in.
 pub(crate) fn can_repeat_recovery(
     pool: &WorkerPool,
     replica: &ReplicaState,

@@ -52,8 +52,6 @@ pub(crate) struct Repairer<'a> {
     roster: Roster<'a>,
     replica: &'a ReplicaState,
     epoch: &'a Epoch,
-    /// Whether the workers' core takes stand-ins.
-    refills: bool,
     now: Duration,
 }
 
@@ -68,15 +66,15 @@ impl<'a> Repairer<'a> {
     ) -> Option<Self> {
         let replica = state.replica(pool.replica());
         let epoch = replica.epoch.as_deref()?;
-        let refills = epoch.can_refill() && reports(pool, epoch).any(|report| report.can_refill);
-        let can_go_on = (refills || epoch.keeps_pieces())
+        let can_go_on = epoch.can_refill()
+            && reports(pool, epoch).any(|report| report.can_refill)
             && replica.is_running(epoch.number)
             && replica.has_recovered()
             && !replica.is_shadow()
             && replica.dispute.is_none()
             && state.halt_of(epoch.replica).is_none()
             && state.required_change(epoch.replica).is_none();
-        can_go_on.then_some(Self { pool, state, roster, replica, epoch, refills, now })
+        can_go_on.then_some(Self { pool, state, roster, replica, epoch, now })
     }
 
     /// Repairs the loss of the members that are absent, or that their peers cannot reach, after it has `waited` so long.
@@ -93,17 +91,15 @@ impl<'a> Repairer<'a> {
         let reason = describe_absent(&epoch.members, |it| detector.has_restarted(it), |it| lost.contains(it));
         match self.plan(lost, Failure::Absence, &reason.expect("a member is lost")) {
             Plan::Repair(repair) if self.is_worth_waiting(&repair, waited) => Plan::Wait,
-            Plan::Obstacle(TOO_FEW) if self.refills && waited < self.return_wait() => Plan::Wait,
+            Plan::Obstacle(TOO_FEW) if waited < self.return_wait() => Plan::Wait,
             plan => plan,
         }
     }
 
-    /// Leaves out members that are sick, since to drain them would take longer than a reload. Pieces are of use only
-    /// against slowness.
+    /// Leaves out members that are sick, since to drain them would take longer than a reload.
     pub(crate) fn of_sickness(&self, is_unwanted: impl Fn(&Member) -> bool) -> Plan {
         let sick = self.epoch.members.iter().filter_map(|member| Some((member, self.pool.sickness(member)?)));
-        let sick =
-            Vec::from_iter(sick.filter(|(member, it)| is_unwanted(member) && (self.refills || it.is_slowness())));
+        let sick = Vec::from_iter(sick.filter(|(member, _)| is_unwanted(member)));
         let Some((first, sickness)) = sick.first() else { return Plan::Nothing };
         let lost = self.with_missing(&Vec::from_iter(sick.iter().map(|(member, _)| *member)));
         self.plan(lost, Failure::Absence, &format!("{} is sick ({})", first.name, sickness.name()))
@@ -143,24 +139,18 @@ impl<'a> Repairer<'a> {
         }
         let (vacated, stand_ins) = self.assign(&lost);
         let is_emptied = |rank: &Rank| vacated.contains(rank) && self.has_share(*rank);
-        let holders =
-            |rank| if self.refills { Vec::from_iter(epoch.tail_holder(rank)) } else { epoch.piece_holders(rank) };
         let workers = epoch.members.len() - vacated.len() + stand_ins.len();
         let role = state.next_role(epoch.replica, false);
 
         // Until a term has completed a superstep, tails are where an earlier one put them, which only the workers know.
-        let is_holder_emptied = epoch.ranks().filter(is_emptied).any(|owner| holders(owner).iter().any(is_emptied));
-        let lacks_holder = is_holder_emptied && (!self.refills || replica.transition.is_none());
+        let is_holder_emptied =
+            epoch.ranks().filter(is_emptied).any(|owner| epoch.tail_holder(owner).iter().any(is_emptied));
+        let lacks_holder = is_holder_emptied && replica.transition.is_none();
 
         Plan::Obstacle(if protected_workers(pool, epoch).max() == Some(0) {
-            match self.refills {
-                true => "the workers had saved no base yet, or were in a full run",
-                false => "the workers had no pieces of each other, or were in a full run",
-            }
-        } else if lacks_holder && self.refills {
-            NO_TAIL
+            "the workers had saved no base yet, or were in a full run"
         } else if lacks_holder {
-            "a worker was lost together with one that held a piece of it"
+            NO_TAIL
         } else if workers < 2 || !pool.has_memory(&epoch.members, workers, FULL_PERCENT) {
             TOO_FEW
         } else if epoch.leader() > LOST_LEADERS_MAX {
@@ -171,7 +161,7 @@ impl<'a> Repairer<'a> {
             match Amendment::repair(epoch, vacated, stand_ins, reason) {
                 Some(amendment) => return Plan::Repair(Repair { amendment, lost, failure }),
                 // Two that were lost together may have been missed a moment apart.
-                None if is_holder_emptied && self.refills => NO_TAIL,
+                None if is_holder_emptied => NO_TAIL,
                 None => "both copies of some results were lost, or the next leader is draining",
             }
         })
@@ -184,24 +174,22 @@ impl<'a> Repairer<'a> {
         let is_vacated = |&rank: &Rank| lost.contains(epoch.member(rank)) || replica.is_joining(epoch.member(rank));
         let (mut refilled, mut stand_ins) = (Vec::new(), Vec::new());
         let mut open = Vec::from_iter(epoch.ranks().filter(is_vacated));
-        if self.refills {
-            let has_share = |rank: Rank| self.has_share(rank) && !epoch.is_draining(rank);
-            let mut offered = self.roster.stand_ins(lost);
-            for rank in open.clone().into_iter().filter(|&rank| has_share(rank)) {
-                let former = epoch.member(rank);
-                let own = offered.iter().position(|it| it.name == former.name).map(|place| offered.remove(place));
-                if let Some(stand_in) = own.or_else(|| (!lost.contains(former)).then(|| former.clone())) {
-                    refilled.push(rank);
-                    stand_ins.push(stand_in);
-                }
-            }
-            let others = Vec::from_iter(open.iter().copied().filter(|&it| has_share(it) && !refilled.contains(&it)));
-            for (rank, stand_in) in others.into_iter().zip(offered) {
+        let has_share = |rank: Rank| self.has_share(rank) && !epoch.is_draining(rank);
+        let mut offered = self.roster.stand_ins(lost);
+        for rank in open.clone().into_iter().filter(|&rank| has_share(rank)) {
+            let former = epoch.member(rank);
+            let own = offered.iter().position(|it| it.name == former.name).map(|place| offered.remove(place));
+            if let Some(stand_in) = own.or_else(|| (!lost.contains(former)).then(|| former.clone())) {
                 refilled.push(rank);
                 stand_ins.push(stand_in);
             }
-            open.retain(|rank| !refilled.contains(rank));
         }
+        let others = Vec::from_iter(open.iter().copied().filter(|&it| has_share(it) && !refilled.contains(&it)));
+        for (rank, stand_in) in others.into_iter().zip(offered) {
+            refilled.push(rank);
+            stand_ins.push(stand_in);
+        }
+        open.retain(|rank| !refilled.contains(rank));
         ([refilled, open].concat(), stand_ins)
     }
 
@@ -219,7 +207,7 @@ impl<'a> Repairer<'a> {
         let workers = self.epoch.members.len() - amendment.vacated.len() + amendment.joining.len();
         let is_sharing_early =
             is_short && back.len() < lost.len() && waited < patience::with_silent(self.pool, &self.roster, workers);
-        self.refills && (awaits_stragglers || is_sharing_early || (is_partial && waited < self.return_wait()))
+        awaits_stragglers || is_sharing_early || (is_partial && waited < self.return_wait())
     }
 
     fn return_wait(&self) -> Duration {

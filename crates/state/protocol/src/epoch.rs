@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::pieces::PIECES_MAX;
 use tidewater_host::Address;
-use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Rank};
 use tidewater_placement::Strategy;
 
@@ -81,31 +79,9 @@ impl Epoch {
         self.is_repairable && self.members.len() > 1
     }
 
-    /// The same on the core `paged`, which repairs only a lone replica, and takes no stand-ins. A lone survivor could
-    /// take no other worker in, so it takes three.
-    pub fn keeps_pieces(&self) -> bool {
-        self.is_repairable && self.replicas == 1 && self.members.len() > 2
-    }
-
     /// Who keeps what a worker has changed since its last saved delta, for a refill.
     pub fn tail_holder(&self, owner: Rank) -> Option<Rank> {
         self.backup(owner)
-    }
-
-    /// Who holds the pieces of a worker's partition: workers that are not draining, and as unlikely to be lost with it
-    /// as its backup is. They are chosen by rendezvous hashing, so a worker that comes or goes changes at most one.
-    pub fn piece_holders(&self, owner: Rank) -> Vec<Rank> {
-        let own = self.member(owner);
-        let has_other_zones = self.backup_in_another_zone(owner).is_some();
-        let is_near = |&rank: &Rank| match has_other_zones {
-            true => self.member(rank).zone == own.zone,
-            false => self.member(rank).machine == own.machine,
-        };
-        let (near, far): (Vec<Rank>, Vec<Rank>) = self.staying_ranks().filter(|&rank| rank != owner).partition(is_near);
-        let mut holders = if far.is_empty() { near } else { far };
-        holders.sort_by_cached_key(|&rank| mix_all([owner as u64, rank as u64]));
-        holders.truncate(PIECES_MAX);
-        holders
     }
 
     /// Every rank is below this, and some may be vacant.

@@ -8,8 +8,7 @@ mod first_import;
 
 use std::sync::Arc;
 
-use tidewater_graph::pieces::{FoldedPiece, Piece};
-use tidewater_graph::{IdIndex, Partition};
+use tidewater_graph::IdIndex;
 use tidewater_host::Runtime;
 use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
 use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, MarkNote, Record, SourceChange, Time, Window};
@@ -59,30 +58,12 @@ pub const CALL_RECORD_BYTES: u64 = 160;
 const ACTIVITY_BYTES: u64 = 200;
 /// An arc in the partitioner, with its share of the coarser levels and the messages. A vertex counts as three arcs.
 pub const ARC_BYTES: u64 = 16;
-/// A compacted copy of a partition, for each slot in use,
-const COPY_SLOT_BYTES: u64 = 54;
-/// for each end of an edge,
-const COPY_END_BYTES: u64 = 10;
-/// and for each edge that is cut, as the mirrors' lists are made.
-const COPY_CUT_BYTES: u64 = 16;
 /// A graph that is being loaded, for each slot. Indexing it takes about as much again.
 pub const LOADED_SLOT_BYTES: u64 = 60;
-/// The pieces of other partitions that a worker comes to hold, with their tails, for each unit of its own load.
-const PIECE_LOAD_BYTES: u64 = 12;
-/// What pieces take at the least, in buffers that are partly filled.
-const PIECE_BUFFER_BYTES: u64 = 2 << 20;
-/// Sorting a piece's tail, for each of its bytes.
-const FOLD_BYTES_PER_TAIL_BYTE: u64 = 8;
-/// Adopting a piece, for each byte of its edges: they are unpacked whole, and then become edges and mirrors.
-const ADOPTED_BYTES_PER_EDGE_BYTE: u64 = 16;
-/// Its activities and notes keep their size. Folding and adopting each make this many copies of them.
-const ADOPTED_COPIES: u64 = 2;
 /// A vertex of a call graph, packed for another worker.
 pub const PACKED_VERTEX_BYTES: usize = 200;
-/// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,
+/// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all.
 const STEP_VERTEX_BYTES: u64 = 80;
-/// and each of its rounds begins by taking this for each slot: a value, and the routes.
-const STEP_SLOT_BYTES: u64 = 16;
 /// What a mirror's change takes in a program that converges, for each byte that it was sent in: an entry in its history,
 /// and a few neighbours on the agenda.
 pub const HISTORY_BYTES_PER_SENT_BYTE: u64 = 8;
@@ -106,10 +87,6 @@ pub const SHORT_PERCENT: u64 = 75;
 /// A plan for a graph that is far from placed is begun only below this share. Making it and moving the vertices take up
 /// to half as much again, which must not make memory full.
 pub const PLAN_PERCENT: u64 = FULL_PERCENT * 2 / 3;
-/// Pieces are given up from this share, before they could cost a pin or an insert,
-const PIECES_PERCENT: u64 = SHORT_PERCENT;
-/// and are made again once they would fit below this one.
-const PIECES_AGAIN_PERCENT: u64 = PIECES_PERCENT - 8;
 /// From this share, memory is full and inserts are refused. The rest is for what is in the log, and for a recovery.
 pub const FULL_PERCENT: u64 = 80;
 /// Inserts that wait for a superstep may take a worker up to this share.
@@ -481,52 +458,14 @@ impl MemoryGuard {
         Ok(())
     }
 
-    /// The same before a step of computing or publishing that has so many new vertices, and gives so many slots a value.
-    pub fn ensure_room_for_step(&self, vertices: usize, slots: usize) -> Result<(), EpochError> {
-        self.ensure_room_unless_small(vertices as u64 * STEP_VERTEX_BYTES + slots as u64 * STEP_SLOT_BYTES)
+    /// The same before a step of computing or publishing that has so many new vertices.
+    pub fn ensure_room_for_step(&self, vertices: usize) -> Result<(), EpochError> {
+        self.ensure_room_unless_small(vertices as u64 * STEP_VERTEX_BYTES)
     }
 
     /// A small step is left to the check in the next exchange, which spares an ordinary superstep the system calls.
     pub fn ensure_room_unless_small(&self, bytes: u64) -> Result<(), EpochError> {
         if bytes < SMALL_STEP_BYTES { Ok(()) } else { self.ensure_room(bytes) }
-    }
-
-    /// Whether this worker can go on holding pieces of the others' partitions or, if it `has_stopped`, begin again.
-    pub fn can_hold_pieces(&self, partition: &Partition, held_bytes: u64, has_stopped: bool) -> bool {
-        let counts = partition.counts();
-        let expected = counts.load() * PIECE_LOAD_BYTES + 2 * counts.activity_bytes;
-        let needed = expected.saturating_sub(held_bytes) + PIECE_BUFFER_BYTES;
-        let percent = if has_stopped { PIECES_AGAIN_PERCENT } else { PIECES_PERCENT };
-        self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() + needed < limit / 100 * percent)
-    }
-
-    /// Whether there is room for a full run, and for the plan that may come with it, with the pieces kept.
-    pub fn can_run_fully_beside_pieces(&self) -> bool {
-        self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() < limit / 100 * PLAN_PERCENT)
-    }
-
-    /// Folds a piece that is to be adopted, if there is room for that and then for its vertices.
-    pub fn fold_to_adopt(&self, piece: Piece) -> Result<FoldedPiece, EpochError> {
-        self.ensure_room((piece.folded.bytes() + piece.tail_bytes()) as u64 * ADOPTED_COPIES)?;
-        let folded = piece.fold()?;
-        drop(piece);
-        let (bytes, attribute_bytes) = (folded.bytes() as u64, folded.attribute_bytes() as u64);
-        self.ensure_room((bytes - attribute_bytes) * ADOPTED_BYTES_PER_EDGE_BYTE + attribute_bytes * ADOPTED_COPIES)?;
-        Ok(folded)
-    }
-
-    /// Whether a piece's tail can be folded into it. That can wait too.
-    pub fn can_fold(&self, folded_bytes: u64, tail_bytes: u64) -> bool {
-        self.room_bytes().is_none_or(|room| folded_bytes + tail_bytes * FOLD_BYTES_PER_TAIL_BYTE <= room / 2)
-    }
-
-    /// Whether a compacted copy fits beside the partition. Compaction can wait, so it never stops a worker.
-    pub fn can_copy(&self, partition: &Partition) -> bool {
-        let (slots, counts) = (partition.index().used_count() as u64, partition.counts());
-        let ends = counts.edges_out + counts.edges_in;
-        let bytes = slots * COPY_SLOT_BYTES + ends * COPY_END_BYTES + counts.edges_cut * COPY_CUT_BYTES;
-        // An activity's checksum, its length and the allocator's rounding add up to a half.
-        self.room_bytes().is_none_or(|room| bytes + counts.activity_bytes * 3 / 2 <= room)
     }
 }
 

@@ -135,10 +135,10 @@ pub struct TermReport {
     pub graph_vertices: u64,
     /// Whether any worker's memory was full then.
     pub is_memory_full: bool,
-    /// How many workers could have been rebuilt from pieces then. It is 0 while the worker could not undo.
+    /// How many workers could have been refilled then.
     pub protected_workers: u64,
-    /// Whether its core takes stand-ins in a repair, and repairs one of several replicas. It stays set after the worker
-    /// has given up only if that has kept its graph, and is waiting for a repair.
+    /// Whether it has a graph with which to take part in a repair. It stays set after the worker has given up only if
+    /// that has kept its graph, and is waiting for one.
     pub can_refill: bool,
     /// How long the others have waited for it at exchanges, in this epoch.
     pub late_milliseconds: u64,

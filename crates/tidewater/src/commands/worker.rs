@@ -16,7 +16,7 @@ use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
 use tidewater_settings::{self as settings, Settings, Threads, required};
 use tidewater_transport::{Pool, Receiver};
-use tidewater_worker::{CoreKind, Worker, WorkerConfig, WorkerVitals};
+use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
 use crate::stack_overflow;
@@ -38,7 +38,6 @@ pub struct Arguments {
 pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
     let settings = common.resolve(Settings { worker, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
-    settings.worker.warn_of_idle_threads();
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,
@@ -102,9 +101,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         memory_limit: own.memory_limit.as_ref().map(|limit| limit.as_u64()),
         catalog,
         build: own_build().context("cannot read this program's own file")?,
-        core: own.core.unwrap_or_default(),
         policy: None,
-        piece_inspector: None,
     };
     let host = node::host_with_lanes(settings, Some(&dir), lanes(own)?)?;
     tidewater_node::allocator::keep_large_blocks(false);
@@ -160,9 +157,6 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
 
 /// A lane for each thread. Unless it is told, a worker shares the cores with the other `processes` of its machine.
 fn lanes(own: &settings::Worker) -> Result<Lanes> {
-    if own.core.unwrap_or_default() == CoreKind::Paged {
-        return Ok(Lanes::in_turn(1));
-    }
     let limit_bytes = own.memory_limit.as_ref().map(|limit| limit.as_u64());
     let threads = match own.threads {
         Some(threads) => threads,

@@ -89,74 +89,46 @@ async fn a_model_or_a_window_that_has_changed_gives_no_result() {
 
 const MINUTE: u32 = 23_456_789;
 
-/// A core, and how it keeps an edge.
-#[derive(Clone, Copy)]
-enum Core {
-    Paged,
-    Lanes,
+async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {
+    let cluster = start(&["--workers", "1", "--checkpoint-interval", checkpoint_interval]).await;
+    apply(&cluster, "a", &[insert(1, 2, 29, MINUTE * 60)]).await;
+    cluster
 }
 
-impl Core {
-    async fn start(self, options: &[&str]) -> Cluster {
-        let name = match self {
-            Self::Paged => "paged",
-            Self::Lanes => "lanes",
-        };
-        start(&[&["--workers", "1", "--core", name], options].concat()).await
-    }
-
-    async fn start_with_an_edge(self, checkpoint_interval: &str) -> Cluster {
-        let cluster = self.start(&["--checkpoint-interval", checkpoint_interval]).await;
-        apply(&cluster, "a", &[insert(1, 2, 29, MINUTE * 60)]).await;
-        cluster
-    }
-
-    /// An edge at the caller's end. On the paged core its neighbour has slot 1.
-    fn packed_edge(self, weight: u32, minute: u32) -> Vec<u8> {
-        match self {
-            Self::Paged => (u64::from(minute) << 38 | 1 << 11 | u64::from(weight) << 6).to_le_bytes().into(),
-            Self::Lanes => (weight << 26 | minute).to_le_bytes().into(),
-        }
-    }
-
-    /// Changes a caller's only edge, of weight 29. On lanes that changes its weight and its minute by a bit each.
-    fn spoil_edge(self, cluster: &Cluster) {
-        match self {
-            Self::Paged => self.spoil_edge_beneath_its_crc(cluster),
-            Self::Lanes => spoil(cluster, "worker-0", &self.packed_edge(29, MINUTE), &self.packed_edge(28, MINUTE ^ 2)),
-        }
-    }
-
-    /// The same by bits that cancel in the list's CRC, so that it is left to the seals. On lanes, half of them fall in the
-    /// room for a second edge.
-    fn spoil_edge_beneath_its_crc(self, cluster: &Cluster) {
-        const CANCELLING: u64 = 0x4886_78C0_0000_0182;
-        assert_eq!(tidewater_graph::check::crc(0, &CANCELLING.to_le_bytes()), 0);
-        let mut sound = self.packed_edge(29, MINUTE);
-        sound.resize(8, 0);
-        let changed = Vec::from_iter(sound.iter().zip(CANCELLING.to_le_bytes()).map(|(byte, change)| byte ^ change));
-        spoil(cluster, "worker-0", &sound, &changed);
-    }
+/// An edge at the caller's end.
+fn packed_edge(weight: u32, minute: u32) -> Vec<u8> {
+    (weight << 26 | minute).to_le_bytes().into()
 }
 
-async fn on_each_core(scene: impl AsyncFn(Core)) {
-    scene(Core::Lanes).await;
-    scene(Core::Paged).await;
+/// Changes the weight and the minute of a caller's only edge, of weight 29, by a bit each.
+fn spoil_edge(cluster: &Cluster) {
+    spoil(cluster, "worker-0", &packed_edge(29, MINUTE), &packed_edge(28, MINUTE ^ 2));
+}
+
+/// The same by bits that cancel in the list's CRC, so that it is left to the seals. Half of them fall in the
+/// room for a second edge.
+fn spoil_edge_beneath_its_crc(cluster: &Cluster) {
+    const CANCELLING: u64 = 0x4886_78C0_0000_0182;
+    assert_eq!(tidewater_graph::check::crc(0, &CANCELLING.to_le_bytes()), 0);
+    let mut sound = packed_edge(29, MINUTE);
+    sound.resize(8, 0);
+    let changed = Vec::from_iter(sound.iter().zip(CANCELLING.to_le_bytes()).map(|(byte, change)| byte ^ change));
+    spoil(cluster, "worker-0", &sound, &changed);
 }
 
 #[tokio::test]
 async fn an_edge_of_which_a_bit_has_changed_is_never_computed_with() {
-    on_each_core(async |core| assert_never_computed_with(core, 17 ^ 0b1_0000, MINUTE).await).await;
+    assert_never_computed_with(17 ^ 0b1_0000, MINUTE).await;
 }
 
 #[tokio::test]
 async fn an_edge_of_which_two_bits_have_changed_is_never_computed_with() {
-    on_each_core(async |core| assert_never_computed_with(core, 17 ^ 0b1_0000, MINUTE ^ 1 << 4).await).await;
+    assert_never_computed_with(17 ^ 0b1_0000, MINUTE ^ 1 << 4).await;
 }
 
 /// Gives an edge of weight 17 this weight and minute.
-async fn assert_never_computed_with(core: Core, weight: u32, minute: u32) {
-    let cluster = core.start(&["--programs", "fraud", "--checkpoint-interval", "1h"]).await;
+async fn assert_never_computed_with(weight: u32, minute: u32) {
+    let cluster = start(&["--workers", "1", "--programs", "fraud", "--checkpoint-interval", "1h"]).await;
     let call = |src, dst, weight| insert(src, dst, weight, MINUTE * 60);
     let pairs = (1..=6).flat_map(|src| (1..=6).map(move |dst| (src, dst)));
     let others = pairs.filter(|&(src, dst)| src != dst && src + dst != 3).map(|(src, dst)| call(src, dst, 3));
@@ -165,7 +137,7 @@ async fn assert_never_computed_with(core: Core, weight: u32, minute: u32) {
     // A slow machine may cause a recovery first, and then the harm is done again.
     eventually("the worker to notice", async || {
         let turn = turns.next().unwrap();
-        spoil(&cluster, "worker-0", &core.packed_edge(17, MINUTE), &core.packed_edge(weight, minute));
+        spoil(&cluster, "worker-0", &packed_edge(17, MINUTE), &packed_edge(weight, minute));
         // The caller's flag goes and comes back, so that it is computed again from all its edges.
         apply(&cluster, &format!("gone-{turn}"), &[Change::Unflag(1)]).await;
         apply(&cluster, &format!("back-{turn}"), &[Change::Flag(1)]).await;
@@ -178,10 +150,10 @@ async fn assert_never_computed_with(core: Core, weight: u32, minute: u32) {
 }
 
 /// On a slow machine the scrub may find it before the read does.
-async fn assert_reading_finds_the_edge_corrupt(core: Core, mut weight: impl AsyncFnMut(&Cluster) -> Option<u64>) {
-    let cluster = core.start_with_an_edge("1h").await;
+async fn assert_reading_finds_the_edge_corrupt(mut weight: impl AsyncFnMut(&Cluster) -> Option<u64>) {
+    let cluster = start_with_an_edge("1h").await;
     eventually("the worker to notice", async || {
-        core.spoil_edge(&cluster);
+        spoil_edge(&cluster);
         assert!(matches!(weight(&cluster).await, None | Some(29)));
         has_noticed(&cluster)
     })
@@ -191,18 +163,14 @@ async fn assert_reading_finds_the_edge_corrupt(core: Core, mut weight: impl Asyn
 
 #[tokio::test]
 async fn a_corrupt_edge_is_neither_exported_nor_shown_as_a_contact() {
-    on_each_core(read_a_corrupt_edge).await;
-}
-
-async fn read_a_corrupt_edge(core: Core) {
-    assert_reading_finds_the_edge_corrupt(core, async |cluster| {
+    assert_reading_finds_the_edge_corrupt(async |cluster| {
         let (options, mut weight) = (ExportOptions::default(), None);
         let download = cluster.client().export(Export::Edges, &options, Wanted::LATEST).await.ok()?;
         download.for_each_row(|row| weight = Some(row[2])).await.ok()?;
         weight
     })
     .await;
-    assert_reading_finds_the_edge_corrupt(core, async |cluster| {
+    assert_reading_finds_the_edge_corrupt(async |cluster| {
         let contacts = cluster.client().contacts(1, 0, 1, Wanted::LATEST).await.ok()?.value.unwrap();
         Some(contacts.contacts[0].calls_made.into())
     })
@@ -211,18 +179,14 @@ async fn read_a_corrupt_edge(core: Core) {
 
 #[tokio::test]
 async fn an_idle_worker_finds_a_corrupt_edge_that_nobody_reads() {
-    on_each_core(leave_a_corrupt_edge_unread).await;
-}
-
-async fn leave_a_corrupt_edge_unread(core: Core) {
-    let cluster = core.start_with_an_edge("1h").await;
+    let cluster = start_with_an_edge("1h").await;
     let mut harmed_epoch = 0;
     eventually("the worker to notice", async || {
         // A slow machine may cause a recovery, which mends it.
         let epoch = cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch;
         let is_noticed = has_noticed(&cluster);
         if !is_noticed && std::mem::replace(&mut harmed_epoch, epoch) != epoch {
-            core.spoil_edge(&cluster);
+            spoil_edge(&cluster);
         }
         is_noticed
     })
@@ -232,11 +196,7 @@ async fn leave_a_corrupt_edge_unread(core: Core) {
 
 #[tokio::test]
 async fn a_corrupt_edge_is_not_saved_and_comes_back_as_it_was() {
-    on_each_core(save_a_corrupt_edge).await;
-}
-
-async fn save_a_corrupt_edge(core: Core) {
-    let cluster = core.start_with_an_edge("100ms").await;
+    let cluster = start_with_an_edge("100ms").await;
     let (mut seqs, mut harmed_epoch) = (0.., 0);
     // Bases are saved only while something changes.
     let mut write = async || {
@@ -248,7 +208,7 @@ async fn save_a_corrupt_edge(core: Core) {
         let epoch = cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch;
         let is_noticed = has_noticed(&cluster);
         if !is_noticed && std::mem::replace(&mut harmed_epoch, epoch) != epoch {
-            core.spoil_edge_beneath_its_crc(&cluster);
+            spoil_edge_beneath_its_crc(&cluster);
         }
         write().await;
         is_noticed

@@ -75,13 +75,13 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
 }
 
 #[tokio::test]
-async fn the_core_of_lanes_is_tried_as_a_shadow_of_the_paged_one_and_then_serves_beside_it() {
+async fn three_lanes_are_tried_as_a_shadow_of_one_and_then_serve_beside_it() {
     let cluster =
-        start(&["--workers", "2", "--replicas", "2", "--programs", "suspicion,fraud", "--core", "paged"]).await;
+        start(&["--workers", "2", "--replicas", "2", "--programs", "suspicion,fraud", "--threads", "1"]).await;
     apply(&cluster, "calls", &ring_and_victims()).await;
     run(&cluster, &["shadow", "start"]).unwrap();
     let file = cluster.dir().join("tidewater.toml");
-    let settings = fs::read_to_string(&file).unwrap().replace(r#"core = "paged""#, "core = \"lanes\"\nthreads = 3");
+    let settings = fs::read_to_string(&file).unwrap().replace("threads = 1", "threads = 3");
     fs::write(&file, settings).unwrap();
     let epoch = status_once(&cluster, are_all_in_step).await.replicas[1].epoch;
     let shadows = ["worker-2", "worker-3"].map(|name| cluster.node(name));

@@ -6,10 +6,10 @@ use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, SUSPICION, WHOLE_RECOVERIES,
 use crate::resizing::await_status;
 
 #[test]
-fn the_core_of_lanes_recovers_from_lost_workers_and_each_core_from_the_others_checkpoints() {
+fn workers_recover_from_losses_and_from_checkpoints_of_other_numbers_of_lanes() {
     let options =
-        |own: [&'static str; 3]| [&own[..], &[SUSPICION, WINDOW, ALWAYS_CHECKPOINTING, WHOLE_RECOVERIES]].concat();
-    let mut fixture = Fixture::start(&options(["--workers=3", "--core=lanes", "--threads=3"]));
+        |own: [&'static str; 2]| [&own[..], &[SUSPICION, WINDOW, ALWAYS_CHECKPOINTING, WHOLE_RECOVERIES]].concat();
+    let mut fixture = Fixture::start(&options(["--workers=3", "--threads=3"]));
     for (position, is_killed) in [(2, true), (0, true), (1, false)] {
         let lost = fixture.node(&fixture.await_workers(3)[position]);
         let epoch = await_status(&fixture, "a status", |_| true)["epoch"].as_u64();
@@ -24,7 +24,7 @@ fn the_core_of_lanes_recovers_from_lost_workers_and_each_core_from_the_others_ch
             lost.thaw();
         }
     }
-    for own in [["--workers=3", "--core=paged", "--threads=1"], ["--workers=2", "--core=lanes", "--threads=5"]] {
+    for own in [["--workers=3", "--threads=1"], ["--workers=2", "--threads=5"]] {
         fixture.crash(&options(own));
         fixture.carry_on(&format!("a crash onto {own:?}"));
     }

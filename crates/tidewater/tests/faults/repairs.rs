@@ -12,22 +12,12 @@ fn await_protected(fixture: &Fixture, workers: u64) -> Value {
 
 #[test]
 fn workers_and_leaders_that_die_or_freeze_are_repaired_in_place() {
-    lose_workers(&[FRAUD, "--core=lanes", "--threads=2"]);
+    lose_workers(&[FRAUD, "--threads=2"]);
 }
 
 #[test]
 fn the_learned_score_is_repaired_in_place() {
-    lose_workers(&[SUSPICION, "--core=lanes", "--threads=2"]);
-}
-
-#[test]
-fn the_paged_core_repairs_from_its_pieces() {
-    lose_workers(&[FRAUD, "--core=paged"]);
-}
-
-#[test]
-fn the_paged_core_repairs_the_learned_score_from_its_pieces() {
-    lose_workers(&[SUSPICION, "--core=paged"]);
+    lose_workers(&[SUSPICION, "--threads=2"]);
 }
 
 fn lose_workers(options: &[&str]) {
@@ -52,13 +42,12 @@ fn lose_workers(options: &[&str]) {
     await_protected(&fixture, 4);
     fixture.order(&["verify"]);
 
-    // The second of these holds a piece of the first, or its tail.
+    // The second of these holds the first one's tail.
     let pair = Vec::from_iter(fixture.await_workers(4)[1..3].iter().map(|name| fixture.node(name)));
     pair.iter().for_each(Node::freeze);
     pair.iter().for_each(Node::kill);
     fixture.carry_on("losing two workers at once");
     let status = await_status(&fixture, "the fallback to be counted", |status| status["repairs"]["fallbacks"] == 1);
-    let lost = if options.contains(&"--core=paged") { "piece" } else { "tail" };
-    assert!(status["repairs"]["last_fallback"].as_str().unwrap().contains(lost), "{status}");
+    assert!(status["repairs"]["last_fallback"].as_str().unwrap().contains("tail"), "{status}");
     fixture.assert_promises_held();
 }

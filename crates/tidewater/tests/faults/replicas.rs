@@ -28,7 +28,7 @@ fn each_replica_is_harmed_under_the_learned_score() {
 
 #[test]
 fn each_replica_refills_lost_workers_in_its_own_epoch_and_agrees_with_the_other() {
-    let fixture = Fixture::start(&["--workers=3", "--replicas=2", "--core=lanes", "--threads=2", SUSPICION, WINDOW]);
+    let fixture = Fixture::start(&["--workers=3", "--replicas=2", "--threads=2", SUSPICION, WINDOW]);
     let of_each = |status: &Value, field: &str| [0, 1].map(|replica| status["replicas"][replica][field].clone());
     // Both have agreed on what was written after the last repair, and have saved a base since.
     let await_whole = |repairs: u64| {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_command::fatal::fatal;
 use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
-pub use values::{Endpoint, Name, Threads, Until, Window, by_name};
+pub use values::{Endpoint, Name, Threads, Until, Window};
 pub use written::Written;
 
 /// A whole settings file.

@@ -8,7 +8,6 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_client::BUILT_IN_MODEL;
 use tidewater_compute::Catalog;
-use tidewater_compute::cores::CoreKind;
 use tidewater_placement::Strategy;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{Choices, Configuration};
@@ -234,10 +233,6 @@ pub struct Worker {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
-    /// What it computes with: lanes, or paged, which has one thread. Give all of a replica's workers the same
-    /// [default: lanes]
-    #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
-    pub core: Option<CoreKind>,
     /// How many threads it computes on, up to 32 [default: its share of the machine's cores]
     #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
     pub threads: Option<Threads>,
@@ -249,15 +244,6 @@ pub struct Worker {
     /// Each takes the next port, for metrics too, and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
     pub processes: Option<NonZero<u16>>,
-}
-
-impl Worker {
-    /// Warns of `threads` that stand idle. They are no error, since one file may serve workers with either core.
-    pub fn warn_of_idle_threads(&self) {
-        if self.core == Some(CoreKind::Paged) && self.threads.is_some_and(|threads| threads.get() > 1) {
-            tracing::warn!("--threads has no effect with --core paged, which computes on one thread");
-        }
-    }
 }
 
 /// `[coordinator]`

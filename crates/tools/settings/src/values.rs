@@ -141,7 +141,7 @@ impl FromStr for Threads {
 }
 
 /// Reads a flag's value as the settings file would.
-pub fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, value::Error> {
+pub(crate) fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, value::Error> {
     T::deserialize(name.into_deserializer())
 }
 

@@ -3,7 +3,6 @@
 pub(crate) mod feed;
 mod liveness;
 pub(crate) mod oracle;
-pub(crate) mod pieces;
 mod promises;
 mod replicas;
 

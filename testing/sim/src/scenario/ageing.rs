@@ -12,7 +12,6 @@ use tidewater_frontend::Wanted;
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
 use tidewater_protocol::settings::{Limits, Settings};
 use tidewater_protocol::store::checkpoint_keys::FOLDER;
-use tidewater_worker::CoreKind;
 
 use crate::Report;
 use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, litter, require};
@@ -53,8 +52,6 @@ const QUIET_BATCHES: usize = 120;
 /// The test of age.
 #[derive(Clone, Copy, Debug)]
 pub struct Ageing {
-    /// What the workers compute with.
-    pub core: CoreKind,
     /// Whether sources close the gaps that their dead letters leave, as the feed does. If not, ids must grow.
     pub closes_gaps: bool,
     /// Whether workers may keep the room that they once needed. Their least memory is then judged after the busy day.
@@ -77,7 +74,7 @@ const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(64), None, 
 impl Ageing {
     /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        let world = World::on(self.core, seed, is_traced);
+        let world = World::new(seed, is_traced);
         // Each lane has fixed buffers, so months can be compared only if restarts do not change how many there are.
         world.keeps_lanes.store(true, Ordering::Relaxed);
         Report::of(&world, live_a_year(&world, self))

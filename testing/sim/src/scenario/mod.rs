@@ -17,7 +17,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidewater_host::race;
 use tidewater_model::hash::mix_all;
-use tidewater_worker::CoreKind;
 
 pub use self::list::Scenario;
 use crate::checks::{Verdict, consistent, judge};
@@ -42,17 +41,12 @@ pub enum LogKind {
 impl Scenario {
     /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
-        self.run_on(CoreKind::default(), seed, is_traced)
-    }
-
-    /// The same on either core. With lanes, each run of a worker has from one to five, which take turns in a seeded order.
-    pub fn run_on(self, core: CoreKind, seed: u64, is_traced: bool) -> Report {
-        self.run_with(core, LogKind::Model, seed, is_traced)
+        self.run_with(LogKind::Model, seed, is_traced)
     }
 
     /// The same on either kind of log.
-    pub fn run_with(self, core: CoreKind, log: LogKind, seed: u64, is_traced: bool) -> Report {
-        let world = World::on(core, mix_all([seed, self as u64]), is_traced);
+    pub fn run_with(self, log: LogKind, seed: u64, is_traced: bool) -> Report {
+        let world = World::new(mix_all([seed, self as u64]), is_traced);
         world.run_number.store(seed, std::sync::atomic::Ordering::Relaxed);
         world.set_deadline(DEADLINE);
         if log == LogKind::Replicated || self.needs_seats() {
@@ -62,13 +56,13 @@ impl Scenario {
     }
 
     /// Runs many seeds, on so many threads.
-    pub fn campaign(self, core: CoreKind, seeds: Range<u64>, threads: usize) -> Campaign {
-        self.campaign_with(core, LogKind::Model, seeds, threads)
+    pub fn campaign(self, seeds: Range<u64>, threads: usize) -> Campaign {
+        self.campaign_with(LogKind::Model, seeds, threads)
     }
 
     /// The same on either kind of log.
-    pub fn campaign_with(self, core: CoreKind, log: LogKind, seeds: Range<u64>, threads: usize) -> Campaign {
-        Campaign::run(|seed| self.run_with(core, log, seed, false), seeds, threads)
+    pub fn campaign_with(self, log: LogKind, seeds: Range<u64>, threads: usize) -> Campaign {
+        Campaign::run(|seed| self.run_with(log, seed, false), seeds, threads)
     }
 
     async fn play(self, world: &Arc<World>) -> Verdict {

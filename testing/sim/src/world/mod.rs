@@ -22,7 +22,6 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tidewater_worker::CoreKind;
 
 use self::link_faults::LinkFaults;
 pub(crate) use self::link_faults::{Condition, Effect, Parties};
@@ -30,8 +29,8 @@ pub(crate) use self::log::{Logged, RECORDS_READ, REFUSED_APPENDS, SimLog};
 use self::mutator::Mutator;
 pub use self::mutator::{Channel, Fuzz, Mutation};
 use self::network::Sockets;
+pub(crate) use self::observer::Observer;
 pub use self::observer::{Coverage, is_in_node};
-pub(crate) use self::observer::{Observer, attributing_to};
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 pub(crate) use self::replicated::{Files, SEATS, Seats};
 use self::scheduler::{Scheduler, Thread};
@@ -47,8 +46,6 @@ const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 
 /// One simulated universe.
 pub(crate) struct World {
-    /// What every worker computes with.
-    pub core: CoreKind,
     /// The seed as its campaign counts it, before it is mixed with the scenario.
     pub run_number: AtomicU64,
     /// Whether a node has as many lanes each time that it starts.
@@ -81,13 +78,8 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(seed: u64, is_traced: bool) -> Arc<Self> {
-        Self::on(CoreKind::default(), seed, is_traced)
-    }
-
-    pub(crate) fn on(core: CoreKind, seed: u64, is_traced: bool) -> Arc<Self> {
         let (scheduler, seats) = (Scheduler::default(), Seats::default());
         Arc::new(Self {
-            core,
             run_number: AtomicU64::new(seed),
             keeps_lanes: AtomicBool::new(false),
             thread: scheduler.new_thread(),

@@ -8,7 +8,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Lanes, Log, Runtime, Service};
-use tidewater_worker::CoreKind;
 
 use super::log::LogClient;
 use super::network::SimNetwork;
@@ -48,12 +47,9 @@ impl Process {
             slept: Arc::default(),
             resident_bytes: AtomicU64::new(0),
             rivals: AtomicU32::new(0),
-            lanes: match world.core {
-                CoreKind::Paged => Lanes::in_turn(1),
-                CoreKind::Lanes => {
-                    let (drawn, is_kept) = (world.rng().usize(1..=5), world.keeps_lanes.load(Ordering::Relaxed));
-                    Lanes::shuffled(if is_kept { 1 + node % 5 } else { drawn }, world.rng().u64(..))
-                }
+            lanes: {
+                let (drawn, is_kept) = (world.rng().usize(1..=5), world.keeps_lanes.load(Ordering::Relaxed));
+                Lanes::shuffled(if is_kept { 1 + node % 5 } else { drawn }, world.rng().u64(..))
             },
         })
     }

@@ -16,7 +16,6 @@ use std::sync::Arc;
 
 use tidewater_graph::{CannotUndo, Place, UndoStep, VertexRef};
 use tidewater_host::{Lanes, Post};
-use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 use tidewater_placement::partitioner::{Hints, share_of};
@@ -114,10 +113,6 @@ impl Directory {
         self.parts[share_of(id, self.parts.len())].find(id)
     }
 
-    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = VertexId>) {
-        ids.for_each(|id| self.parts[share_of(id, self.parts.len())].prefetch(id));
-    }
-
     /// Makes room for about so many vertices.
     pub(crate) fn reserve(&mut self, count: usize) {
         self.lanes.each(&mut self.parts, |_, part| part.reserve(count / self.lanes.count()));
@@ -178,12 +173,6 @@ impl Directory {
 
     pub(crate) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         self.parts.iter_mut().try_for_each(|part| part.undo_step(step))
-    }
-
-    /// A hash of the entries, for tests.
-    pub(crate) fn digest(&self) -> u64 {
-        let hash = |VertexRef { id, place }| mix_all([id, place.owner() as u64, place.is_hub().into()]);
-        self.parts.iter().flat_map(Part::entries).map(hash).fold(self.checksum(), u64::wrapping_add)
     }
 }
 

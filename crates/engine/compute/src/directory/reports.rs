@@ -1,4 +1,4 @@
-//! What the shards of both cores tell each other, beside updates.
+//! What shards tell each other, beside updates.
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::Counts;

@@ -3,7 +3,7 @@
 //! Each has one size, so that the exchange leaves out whatever a message's items share, such as fields not yet filled.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{EdgeExpiry, Place};
+use tidewater_graph::Place;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Edge, Mark, Time, VertexId};
 use tidewater_protocol::epoch::Homes;
@@ -15,6 +15,14 @@ const EXPIRE: u8 = 1;
 const FLAG: u8 = 2;
 const UNFLAG: u8 = 3;
 const CLEAR: u8 = 4;
+/// What is left of an edge, some of whose calls have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct EdgeExpiry {
+    pub src: VertexId,
+    pub dst: VertexId,
+    pub weight: u32,
+}
+
 /// Its `weight` holds the expected mark, and its `time` the new one.
 const MARK_IF: u8 = 5;
 /// The bits of a mark's `weight` above these number its note among those of its wave, from 1. Those of its `time`

@@ -21,8 +21,6 @@ pub(crate) struct Addressed {
     pub outbox: Outbox,
     /// The notes that its marks name.
     pub notes: Vec<MarkNote>,
-    /// Whether any update that has passed here removes an edge.
-    pub has_removals: bool,
     has_rows: bool,
 }
 
@@ -52,13 +50,13 @@ impl Directory {
         let inbox = peers.exchange(to_callers).await?;
 
         let mut outbox = Outbox::default();
-        let has_removals = self.place_callers(&inbox, &calls, &mut outbox)?;
+        self.place_callers(&inbox, &calls, &mut outbox)?;
         drop((inbox, calls));
         let has_rows = rows.is_some();
         if let Some(rows) = rows {
             self.address_rows(peers, rows, &mut outbox).await?;
         }
-        Ok(Addressed { outbox, notes, has_removals, has_rows })
+        Ok(Addressed { outbox, notes, has_rows })
     }
 
     fn place_callees(&mut self, inbox: &Inbox, met_conditions: &mut Vec<u32>) -> Result<Outbox, FormatError> {
@@ -88,28 +86,26 @@ impl Directory {
         Ok(outbox)
     }
 
-    /// Returns whether any update removes an edge.
-    fn place_callers(&mut self, inbox: &Inbox, records: &Inbox, outbox: &mut Outbox) -> Result<bool, EpochError> {
+    fn place_callers(&mut self, inbox: &Inbox, records: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
         let Self { lanes, parts, updates, calls, .. } = self;
         let updates = updates.sort(inbox, Channel::Updates, |update| share_of(update.ends()[0], lanes.count()))?;
         let calls = calls.sort(records, Channel::CallRecords, |call| share_of(call.src(), lanes.count()))?;
         let outputs = lanes.map(parts, |lane, part| {
-            let (mut to_owners, mut has_removals) = (SendBuffers::default(), false);
+            let mut to_owners = SendBuffers::default();
             for (update, next) in ahead::<&RoutedUpdate>(updates.to(lane)) {
                 next.into_iter().for_each(|next| part.prefetch(next.ends()[0]));
                 let Some(&update) = update else { continue };
                 let change = update.change()?;
-                has_removals |= matches!(change, Change::Expire { .. });
                 let Some(caller) = place(part, update.ends()[0], change, Some(update.callee())) else { continue };
                 update.with_caller(caller).send_to_owners(&mut to_owners);
             }
-            Ok::<_, EpochError>((to_owners, call_records::address_to_owners(part, calls.to(lane))?, has_removals))
+            Ok::<_, EpochError>((to_owners, call_records::address_to_owners(part, calls.to(lane))?))
         });
-        outputs.into_iter().try_fold(false, |has_any, output| {
-            let (updates, calls, has_removals) = output?;
+        outputs.into_iter().try_for_each(|output| {
+            let (updates, calls) = output?;
             outbox.post(Channel::Updates, updates);
             outbox.post(Channel::CallRecords, calls);
-            Ok(has_any || has_removals)
+            Ok(())
         })
     }
 }

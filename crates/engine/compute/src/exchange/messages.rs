@@ -38,8 +38,6 @@ pub enum Channel {
     Backfill(u8),
     /// One round's changed values, for mirrors.
     Values(u8),
-    /// The ids of the vertices whose values have changed to what they were a round before.
-    Repeats(u8),
     /// Changes to hubs' tallies.
     Votes(u8),
     /// Outcomes, for their groups' homes.
@@ -104,7 +102,7 @@ pub enum Channel {
     HandsetUses(u8),
     /// Counts of the other users of vertices' handsets, for the vertices' owners.
     OtherUsers(u8),
-    /// What a superstep has changed in a piece of a partition, for the piece's holder.
+    /// What a superstep has added to a worker's tail, for the tail's holder.
     Tails,
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
@@ -124,7 +122,7 @@ impl Channel {
             Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
             Self::CallRecords | Self::MarkNotes | Self::MetConditions => Traffic::Updates,
             Self::PlaceQuestions | Self::PlaceAnswers => Traffic::Updates,
-            Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
+            Self::Backfill(_) | Self::Values(_) | Self::Votes(_) => Traffic::Values,
             Self::Zeros(_) | Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::HandsetUses(_) | Self::OtherUsers(_) => Traffic::Values,
             Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,
@@ -142,7 +140,7 @@ impl Channel {
             | Self::History
             | Self::PartitioningLengths
             | Self::Partitioning => Traffic::Migration,
-            Self::Tails => Traffic::Pieces,
+            Self::Tails => Traffic::Tails,
             Self::Plan | Self::Reports | Self::Lateness | Self::Pieces => Traffic::Control,
         }
     }

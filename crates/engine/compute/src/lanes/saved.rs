@@ -1,20 +1,14 @@
-//! Holding a store still for pins, and what is done for it between supersteps.
+//! What is done for a store between supersteps.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewater_host::{Runtime, race};
-use tidewater_lanes::{Needs, Store};
+use tidewater_lanes::Store;
 use tidewater_protocol::error::EpochError;
 
 use crate::cores::scrubber::Scrubber;
-use crate::publish::HeldGraph;
-
-/// A committed store as it is now, for a pin.
-pub fn hold(store: &mut Store) -> HeldGraph {
-    HeldGraph::Lanes(store.snapshot(Needs::ALL))
-}
 
 /// What the computing thread does for a store besides supersteps: it copies excerpts for readers, and it scrubs.
 pub struct Upkeep {

@@ -7,13 +7,12 @@ mod order;
 
 use std::collections::VecDeque;
 
-use tidewater_graph::Slot;
+use tidewater_lanes::{Slot, Store};
 use tidewater_model::Rank;
 use tidewater_placement::{LoadReport, MigrationStep, STEP_LOAD};
 use tidewater_protocol::epoch::Epoch;
 
-pub(crate) use self::order::LeavingOrder;
-use super::MovableGraph;
+pub use self::order::LeavingOrder;
 
 /// One draining worker's progress.
 #[derive(Default)]
@@ -43,12 +42,7 @@ impl Evacuation {
     }
 
     /// One step's moves, in the order of their slots. There are none only if the worker is empty.
-    pub(super) fn step(
-        &mut self,
-        partition: &impl MovableGraph,
-        epoch: &Epoch,
-        step: MigrationStep<'_>,
-    ) -> Vec<(Slot, Rank)> {
+    pub(super) fn step(&mut self, partition: &Store, epoch: &Epoch, step: MigrationStep<'_>) -> Vec<(Slot, Rank)> {
         if self.quotas.is_empty() {
             self.quotas = quotas(epoch, step.rank, step.loads);
         }

@@ -5,11 +5,10 @@
 //! both ends of an edge move at once.
 
 mod evacuation;
-mod movable;
 mod rebuild;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Place, Slot, VertexRef};
+use tidewater_lanes::{Place, Slot, Store, VertexRef};
 use tidewater_model::Rank;
 use tidewater_placement::{LocalGraph, MigrationStep, Offer, Policy, Request, Signal};
 use tidewater_protocol::epoch::Epoch;
@@ -17,33 +16,32 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 
 use self::evacuation::Evacuation;
-pub(crate) use self::evacuation::LeavingOrder;
-pub use self::movable::{Movable, MovableGraph};
+pub use self::evacuation::LeavingOrder;
 pub use self::rebuild::LastPlan;
 use self::rebuild::Rebuilder;
 use crate::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use crate::shard::Shard;
+use crate::lanes::apply::Shard;
+use crate::lanes::moves::Cargo;
 
 /// Carries out what a placement policy decides.
 ///
 /// ```
-/// use tidewater_compute::rounds::Programs;
 /// use tidewater_compute::migrate::Migrator;
-/// use tidewater_compute::shard::Shard;
+/// use tidewater_compute::lanes::apply::Shard;
 /// use tidewater_compute::exchange as peers;
 /// use tidewater_protocol::settings::Settings;
-/// use tidewater_graph::Partition;
+/// use tidewater_lanes::Store;
 /// use tidewater_model::Change;
 /// use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
 ///
 /// struct AllToWorkerZero;
 ///
-/// impl Policy<Partition> for AllToWorkerZero {
+/// impl Policy<Store> for AllToWorkerZero {
 ///     fn wants_step(&mut self, _: &[LoadReport]) -> bool {
 ///         true
 ///     }
 ///
-///     fn offer(&mut self, graph: &Partition, step: MigrationStep) -> Vec<Offer> {
+///     fn offer(&mut self, graph: &Store, step: MigrationStep) -> Vec<Offer> {
 ///         let vertices = graph.owned().filter(|_| step.rank != 0).collect();
 ///         vec![Offer { to: 0, vertices, request: Request { load: 1, score: 1.0 } }]
 ///     }
@@ -58,16 +56,16 @@ use crate::shard::Shard;
 ///     shard.apply_changes(&mut peers, (0..12).map(Change::Flag)).await?;
 ///     shard.commit();
 ///
-///     let mut migrator = Migrator::<Shard>::new(Box::new(AllToWorkerZero));
+///     let mut migrator = Migrator::new(Box::new(AllToWorkerZero));
 ///     let step = MigrationStep { rank: peers.rank(), loads: &[], load_allowance: 100, effort: 1.0 };
-///     migrator.step(&mut peers, &mut shard, &mut Programs::default(), step).await?;
-///     Ok(shard.partition().counts().vertices)
+///     migrator.step(&mut peers, &mut shard, &mut (), step).await?;
+///     Ok(shard.counts().vertices)
 /// })?;
 /// assert_eq!(owned, [12, 0, 0]);
 /// # Ok::<(), tidewater_protocol::error::EpochError>(())
 /// ```
-pub struct Migrator<S: Movable = Shard> {
-    policy: Box<dyn Policy<S::Graph>>,
+pub struct Migrator {
+    policy: Box<dyn Policy<Store>>,
     rebuilder: Rebuilder,
     /// Set on every worker while any is draining. The policy rests meanwhile.
     evacuation: Option<Evacuation>,
@@ -85,7 +83,7 @@ enum State {
     Settled,
     /// It wanted one.
     Migrating,
-    /// It had settled, or had never been asked, but has not seen the graph since a full run or a compaction.
+    /// It had settled, or had never been asked, but has not seen the graph since a full run.
     Undecided,
 }
 
@@ -108,14 +106,6 @@ pub struct Migration {
     pub arrived: Vec<Slot>,
     /// The vertices whose neighbours moved, unless the policy does not care. Some may have left since.
     pub neighbours_of_moved: Vec<Slot>,
-}
-
-impl Migration {
-    /// Follows a compaction. Only a full run compacts before a migration is published, and that looks at every vertex.
-    pub fn forget_slots(&mut self) {
-        self.arrived.clear();
-        self.neighbours_of_moved.clear();
-    }
 }
 
 /// How many vertices have migrated in this epoch.
@@ -142,9 +132,9 @@ impl Aggregate for Grants {
     const TAG: [u8; 4] = *b"grnt";
 }
 
-impl<S: Movable> Migrator<S> {
+impl Migrator {
     /// Every worker must have the same kind of policy.
-    pub fn new(policy: Box<dyn Policy<S::Graph>>) -> Self {
+    pub fn new(policy: Box<dyn Policy<Store>>) -> Self {
         Self {
             policy,
             rebuilder: Rebuilder::default(),
@@ -163,7 +153,7 @@ impl<S: Movable> Migrator<S> {
 
     /// Follows a change of term, with a new policy if workers have joined or left. A plan is dropped, since each home
     /// has a part of it.
-    pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<S::Graph>>) {
+    pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<Store>>) {
         self.next = None;
         self.rebuilder.abandon();
         if epoch.term.has_new_members() {
@@ -183,7 +173,7 @@ impl<S: Movable> Migrator<S> {
 
     /// Forgets the moves since then, and starts again with a new policy and no plan. Workers may have stopped at different
     /// points of a step, so every one must do it.
-    pub fn undo(&mut self, policy: Box<dyn Policy<S::Graph>>) {
+    pub fn undo(&mut self, policy: Box<dyn Policy<Store>>) {
         (self.departures, self.next) = (self.settled_departures, None);
         self.policy = policy;
         self.rebuilder.restart();
@@ -201,13 +191,8 @@ impl<S: Movable> Migrator<S> {
         self.rebuilder.note_memory(summary);
     }
 
-    /// Whether the policy wanted a step when it was last asked.
-    pub fn is_migrating(&self) -> bool {
-        self.state == State::Migrating
-    }
-
-    /// Whether a plan for the whole graph is being made or carried out. A compaction meanwhile would be wasted.
-    pub fn is_rebuilding(&self) -> bool {
+    /// Whether a plan for the whole graph is being made or carried out.
+    fn is_rebuilding(&self) -> bool {
         self.rebuilder.is_at_work()
     }
 
@@ -228,19 +213,12 @@ impl<S: Movable> Migrator<S> {
         }
     }
 
-    /// Follows a compaction.
-    pub fn forget_slots(&mut self) {
-        self.policy.forget_slots();
-        self.evacuation.iter_mut().for_each(Evacuation::forget_slots);
-        self.reconsider();
-    }
-
     /// Tells the policy where to look: at the vertices that updates have `changed`, and around the last step's moves.
-    pub fn notice(&mut self, shard: &S, mut changed: Vec<Slot>, last: Migration) {
+    pub fn notice(&mut self, shard: &Shard, mut changed: Vec<Slot>, last: Migration) {
         if !self.is_policy_in_charge() {
             return;
         }
-        let partition = shard.graph();
+        let partition = shard.store();
         changed.extend(last.neighbours_of_moved.into_iter().chain(last.arrived).filter(|&slot| partition.owns(slot)));
         self.policy.notice(partition, &changed);
     }
@@ -280,14 +258,14 @@ impl<S: Movable> Migrator<S> {
     pub async fn step(
         &mut self,
         peers: &mut Peers,
-        shard: &mut S,
-        programs: &mut S::Programs,
+        shard: &mut Shard,
+        cargo: &mut dyn Cargo,
         step: MigrationStep<'_>,
     ) -> Result<Migration, EpochError> {
         let moves = match self.next.take().unwrap_or_else(|| self.decide(peers, step)) {
             Next::Evacuate => {
                 let evacuation = self.evacuation.as_mut().expect("it was there when that was decided");
-                let Some(moves) = evacuate(evacuation, peers, shard.graph(), step).await? else {
+                let Some(moves) = evacuate(evacuation, peers, shard.store(), step).await? else {
                     return Ok(Migration::default());
                 };
                 Some(moves)
@@ -296,7 +274,7 @@ impl<S: Movable> Migrator<S> {
                 self.policy.forget_slots();
                 self.rebuilder.step(peers, shard, step).await?
             }
-            Next::Negotiate => self.negotiate(peers, shard.graph(), step).await?,
+            Next::Negotiate => self.negotiate(peers, shard.store(), step).await?,
             Next::Rest { was_settled } => return Ok(Migration { is_at_work: !was_settled, ..Migration::default() }),
         };
         let Some(moves) = moves else {
@@ -308,10 +286,10 @@ impl<S: Movable> Migrator<S> {
         let moved = announce(peers, shard, &departing, &moves).await?;
         if self.policy.is_noticing() && self.is_policy_in_charge() {
             for slot in moved {
-                shard.graph().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
+                neighbours_of_moved.extend(shard.store().owned_neighbours(slot));
             }
         }
-        let arrived = shard.transfer(peers, programs, &departing).await?;
+        let arrived = shard.transfer(peers, cargo, &departing).await?;
         self.departures += departing.len() as u64;
         Ok(Migration { is_at_work: true, has_moved: true, arrived, neighbours_of_moved })
     }
@@ -324,7 +302,7 @@ impl<S: Movable> Migrator<S> {
     async fn negotiate(
         &mut self,
         peers: &mut Peers,
-        partition: &S::Graph,
+        partition: &Store,
         step: MigrationStep<'_>,
     ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
         let mut offers = self.policy.offer(partition, step);
@@ -362,7 +340,7 @@ impl<S: Movable> Migrator<S> {
 async fn evacuate(
     evacuation: &mut Evacuation,
     peers: &mut Peers,
-    partition: &impl MovableGraph,
+    partition: &Store,
     step: MigrationStep<'_>,
 ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
     let epoch = peers.epoch();
@@ -376,12 +354,12 @@ async fn evacuate(
 /// mirrors here whose places have changed.
 async fn announce(
     peers: &mut Peers,
-    shard: &mut impl Movable,
+    shard: &mut Shard,
     departing: &[Slot],
     moves: &[(Slot, Rank)],
 ) -> Result<Vec<Slot>, EpochError> {
-    let (partition, mut buffers, mut audience) = (shard.graph(), SendBuffers::default(), Vec::new());
-    for (slot, &(_, to)) in partition.prefetching(departing).zip(moves) {
+    let (partition, mut buffers, mut audience) = (shard.store(), SendBuffers::default(), Vec::new());
+    for (slot, &(_, to)) in LocalGraph::prefetching(partition, departing).zip(moves) {
         assert!(partition.owns(slot) && to != partition.rank(), "a policy offers its own vertices to others");
         let vertex = VertexRef { id: partition.id(slot), place: Place::new(to, partition.is_hub(slot)) };
         audience.extend([partition.rank(), peers.homes().of(vertex.id)]);
@@ -392,7 +370,7 @@ async fn announce(
     }
     let inbox = peers.exchange(Outbox::of(Channel::Moves, buffers)).await?;
     let moved = shard.absorb_places(Channel::Moves, &inbox)?;
-    if moves.iter().any(|&(slot, to)| shard.graph().owner(slot) != Some(to)) {
+    if moves.iter().any(|&(slot, to)| shard.store().owner(slot) != Some(to)) {
         return Err(EpochError::Inconsistent("a vertex was announced to go where it was not sent"));
     }
     Ok(moved)
@@ -400,25 +378,23 @@ async fn announce(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_graph::Partition;
     use tidewater_placement::LoadReport;
     use tidewater_protocol::settings::Settings;
 
     use super::*;
+    use crate::directory::Checksums;
     use crate::exchange::in_memory;
-    use crate::rounds::Programs;
-    use crate::shard::Checksums;
-    use crate::shard::fixtures::{cycle, reports};
+    use crate::lanes::apply::fixtures::{cycle, reports};
 
     /// Makes so many offers of all its vertices to the next worker, if it wants a step at all.
     struct Rotate(usize);
 
-    impl Policy<Partition> for Rotate {
+    impl Policy<Store> for Rotate {
         fn wants_step(&mut self, _: &[LoadReport]) -> bool {
             self.0 > 0
         }
 
-        fn offer(&mut self, graph: &Partition, step: MigrationStep) -> Vec<Offer> {
+        fn offer(&mut self, graph: &Store, step: MigrationStep) -> Vec<Offer> {
             let (to, request) = ((step.rank + 1) % step.loads.len(), Request { load: 1, score: 1.0 });
             vec![Offer { to, vertices: graph.owned().collect(), request }; std::mem::take(&mut self.0)]
         }
@@ -432,7 +408,7 @@ mod tests {
         shard.commit();
         let loads = &vec![LoadReport::default(); peers.size()];
         let step = MigrationStep { rank: peers.rank(), loads, load_allowance: 1, effort: 1.0 };
-        migrator.step(peers, shard, &mut Programs::default(), step).await
+        migrator.step(peers, shard, &mut (), step).await
     }
 
     #[test]
@@ -442,9 +418,9 @@ mod tests {
             let migration = step(&mut migrator, &mut peers, &mut shard).await?;
             reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
             // Every vertex began at its home, and every mirror must know that it has moved on by one.
-            let partition = shard.partition();
+            let partition = shard.store();
             for (other, _) in partition.owned().flat_map(|slot| partition.neighbours(slot)) {
-                assert_eq!(partition.place(other).owner(), (peers.homes().of(partition.id(other)) + 1) % 3);
+                assert_eq!(partition.head(other).place().owner(), (peers.homes().of(partition.id(other)) + 1) % 3);
             }
             Ok(migration.arrived.len())
         });
@@ -461,13 +437,13 @@ mod tests {
     }
 
     #[test]
-    fn placement_is_at_work_for_one_step_after_the_last_move_and_after_a_compaction() {
+    fn placement_is_at_work_for_one_step_after_the_last_move_and_after_a_full_run() {
         let histories = in_memory(2, Settings::default(), async |mut peers| {
             let (mut shard, mut migrator) = (cycle(&mut peers, 10).await?, Migrator::new(Box::new(Rotate(1))));
             let mut history = Vec::new();
             for number in 0..5 {
                 if number == 3 {
-                    migrator.forget_slots();
+                    migrator.reconsider();
                 }
                 history.push(step(&mut migrator, &mut peers, &mut shard).await?.is_at_work);
             }

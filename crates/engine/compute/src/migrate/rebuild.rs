@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
-use tidewater_graph::Slot;
+use tidewater_lanes::Slot;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, STEP_LOAD, Strategy};
@@ -21,8 +21,8 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::PLAN_PERCENT;
 use tidewater_protocol::results::Summary;
 
-use super::{Movable, MovableGraph};
 use crate::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
+use crate::lanes::apply::Shard;
 use crate::planning::{Edges, Work};
 
 /// A plan is made if the cut is over this share of what hash placement gives.
@@ -115,7 +115,7 @@ impl Rebuilder {
         *self = Self::new(&self.last_plan);
     }
 
-    /// A plan gives way to inserts for good once memory is full. That frees what it holds, and lets compaction run.
+    /// A plan gives way to inserts for good once memory is full. That frees what it holds.
     pub(super) fn note_memory(&mut self, summary: &Summary) {
         self.is_memory_short = summary.room_bytes(PLAN_PERCENT) == Some(0);
         if summary.is_memory_full {
@@ -149,7 +149,7 @@ impl Rebuilder {
     pub(super) async fn step(
         &mut self,
         peers: &mut Peers,
-        shard: &mut impl Movable,
+        shard: &mut Shard,
         step: MigrationStep<'_>,
     ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
         let runtime = peers.host().runtime.clone();
@@ -160,7 +160,7 @@ impl Rebuilder {
             Stage::Reading { mut edges, mut next_slot } => loop {
                 edges.add(peers, read_edges(shard, &mut next_slot)).await?;
                 let mut outbox = Outbox::default();
-                let is_unfinished = next_slot < shard.graph().slot_count();
+                let is_unfinished = next_slot < shard.store().slot_count();
                 let objects = self.last_plan.0.lock().is_some_and(|forecast| forecast.rules_out_plan(step));
                 outbox.add(Progress {
                     unfinished: is_unfinished.into(),
@@ -215,21 +215,21 @@ fn total(step: MigrationStep<'_>, figure: fn(&LoadReport) -> u64) -> u64 {
 }
 
 /// Some of the edges that start on this worker, from one slot onwards.
-fn read_edges(shard: &impl Movable, next_slot: &mut Slot) -> Vec<(VertexId, VertexId)> {
-    let partition = shard.graph();
+fn read_edges(shard: &Shard, next_slot: &mut Slot) -> Vec<(VertexId, VertexId)> {
+    let partition = shard.store();
     let mut edges = Vec::new();
     while edges.len() < READ_EDGES && *next_slot < partition.slot_count() {
         let slots = *next_slot..partition.slot_count().min(next_slot.saturating_add(READ_SLOTS));
         *next_slot = slots.end;
-        for slot in partition.prefetching(&Vec::from_iter(slots.filter(|&slot| partition.owns(slot)))) {
-            partition.for_each_callee(slot, |callee| edges.push((partition.id(slot), partition.id(callee))));
+        for slot in LocalGraph::prefetching(partition, &Vec::from_iter(slots.filter(|&slot| partition.owns(slot)))) {
+            edges.extend(partition.callees(slot).map(|callee| (partition.id(slot), partition.id(callee))));
         }
     }
     edges
 }
 
 /// Tells the owners of these vertices, whose home is here, where to send them.
-fn order_moves(shard: &impl Movable, vertices: impl Iterator<Item = (VertexId, Rank)>) -> Outbox {
+fn order_moves(shard: &Shard, vertices: impl Iterator<Item = (VertexId, Rank)>) -> Outbox {
     let mut orders = SendBuffers::default();
     for (id, to) in vertices {
         if let Some(owner) = shard.owner_of(id).filter(|&owner| owner != to) {
@@ -241,14 +241,14 @@ fn order_moves(shard: &impl Movable, vertices: impl Iterator<Item = (VertexId, R
 
 fn own_moves(
     peers: &Peers,
-    shard: &impl Movable,
+    shard: &Shard,
     orders: impl Iterator<Item = Result<(VertexId, Rank), EpochError>>,
 ) -> Result<Vec<(Slot, Rank)>, EpochError> {
-    let partition = shard.graph();
+    let partition = shard.store();
     let mut moves = Vec::new();
     for order in orders {
         let (id, to) = order?;
-        let slot = partition.slot_of(id).filter(|&slot| partition.owns(slot));
+        let slot = partition.find(id).filter(|&slot| partition.owns(slot));
         match slot {
             Some(slot) if peers.epoch().has_rank(to) && to != peers.rank() => moves.push((slot, to)),
             _ => return Err(EpochError::Inconsistent("a home ordered a move that cannot be made")),

@@ -9,6 +9,6 @@ mod seal;
 mod table;
 mod versions;
 
-pub use self::pins::{Fetched, HeldGraph, PINS_MAX, Pinned, Pins, Scanner};
+pub use self::pins::{Fetched, PINS_MAX, Pinned, Pins, Scanner};
 pub use self::publisher::Publisher;
 pub use self::versions::{Published, ResultVersions};

@@ -19,13 +19,13 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_host::Runtime;
-use tidewater_lanes::{Excerpt, Slot, Vertices};
+use tidewater_lanes::{Excerpt, Slot, Snapshot, Vertices};
 use tidewater_model::{Position, Rank};
 use tidewater_protocol::memory::SHORT_PERCENT;
 use tidewater_protocol::results::{Cursor, Digests, PIN_LEASE, Page, PinId, PinnedQuery, Selection, VertexResult};
 
-use self::graph::LastExcerpt;
-pub use self::graph::{Fetched, HeldGraph};
+pub use self::graph::Fetched;
+use self::graph::{LastExcerpt, PinnedGraph};
 use self::questions::{Questioned, request_for};
 pub use self::scanner::Scanner;
 use super::digest::share_of_digests;
@@ -40,7 +40,7 @@ pub const PINS_MAX: usize = 256;
 pub struct Pinned {
     published: Arc<Published>,
     rank: Rank,
-    graph: HeldGraph,
+    graph: Snapshot,
     last_excerpt: LastExcerpt,
     handset_users: HandsetUsers,
     replaced: Option<Digests>,
@@ -89,11 +89,11 @@ impl Pins {
         ids: &[PinId],
         published: &Arc<Published>,
         rank: Rank,
-        hold: impl FnOnce() -> (HeldGraph, Option<HandsetUsers>),
+        hold: impl FnOnce() -> (Snapshot, Option<HandsetUsers>),
         replaced: Option<Digests>,
     ) {
         let summary = &published.summary;
-        let resident_bytes = summary.workers[published.table.layout().epoch.position(rank)].needed_bytes();
+        let resident_bytes = summary.workers[published.table.layout().epoch.position(rank)].resident_bytes();
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
         if let Some(limit) = self.memory_limit {
             let pins = self.release_where(|_, held| held.made.must_be_evicted(now, limit, summary.is_memory_full));
@@ -198,13 +198,8 @@ impl Pinned {
             Vertices::Listed(_) => excerpt.vertices().iter().any(|it| it.degrees.all as usize > page_items_max),
             _ => true,
         };
-        match (&self.graph, self.last_excerpt.open(fetched, is_read_again)) {
-            (HeldGraph::Paged(graph), _) => Questioned { graph: &**graph, rank, page_items_max }.answer(query),
-            (_, excerpt) => {
-                let excerpt = excerpt.expect("what a question needs has been fetched");
-                Questioned { graph: &*excerpt, rank, page_items_max }.answer(query)
-            }
-        }
+        let excerpt = self.last_excerpt.open(fetched, is_read_again).expect("what a question needs has been fetched");
+        Questioned { graph: PinnedGraph(&excerpt), rank, page_items_max }.answer(query)
     }
 
     fn page_items_max(&self) -> usize {
@@ -244,9 +239,4 @@ impl Pinned {
 fn page<T>(mut items: impl Iterator<Item = (Cursor, T)>, items_max: usize) -> Page<T> {
     let page = items.by_ref().take(items_max).map(|(_, item)| item).collect();
     (page, items.next().map(|(cursor, _)| cursor))
-}
-
-/// It ends the process, as a broken seal of a result does.
-fn ensure_whole(is_whole: bool) {
-    assert!(is_whole, "the graph has changed in memory since it was written; this machine may be faulty");
 }

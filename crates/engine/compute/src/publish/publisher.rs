@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Slot};
 use tidewater_host::Runtime;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Schema;
@@ -25,7 +24,7 @@ const ASIDE_INSTALMENTS_MIN: u64 = 2;
 /// use std::sync::Arc;
 ///
 /// use tidewater_compute::publish::{Publisher, ResultVersions};
-/// use tidewater_compute::shard::Shard;
+/// use tidewater_compute::lanes::apply::Shard;
 /// use tidewater_compute::exchange as peers;
 /// use tidewater_protocol::results::{Stamp, Summary};
 /// use tidewater_protocol::settings::Settings;
@@ -38,7 +37,7 @@ const ASIDE_INSTALMENTS_MIN: u64 = 2;
 ///
 ///     let versions = Arc::new(ResultVersions::default());
 ///     let mut publisher = Publisher::new(&peers, Vec::new(), &versions);
-///     let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+///     let inbox = peers.exchange(publisher.address(shard.ownership_changes(&[]), Vec::new())).await?;
 ///     let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 1, ..Stamp::default() };
 ///     let summary = Summary { stamp, ..Summary::default() };
 ///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
@@ -144,13 +143,9 @@ impl Publisher {
         self.table.adopt_rest(inbox, self.rank)
     }
 
-    /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
-    /// that have migrated here since the last superstep. The partition's changes must not have been committed yet.
-    pub fn send(&self, partition: &Partition, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
-        self.address(vec![self.ownership_changes(partition, arrived)], results)
-    }
-
-    /// The same for any core. `owners` have, for each home, an id and whether it exists, for the vertices that this worker
+    /// Addresses each program's changed results to their homes and those homes' backups.
+    ///
+    /// `owners` have, for each home, an id and whether it exists, for the vertices that this worker
     /// has gained or that have vanished here.
     pub fn address(&self, owners: Vec<SendBuffers>, results: Vec<Publication>) -> Outbox {
         let mut outbox = Outbox::default();
@@ -167,18 +162,8 @@ impl Publisher {
         outbox
     }
 
-    /// Takes the place of [`Publisher::send`] in a full run. It has exchanges of its own, which take the rows to their
+    /// Takes the place of [`Publisher::address`] in a full run. It has exchanges of its own, which take the rows to their
     /// homes a slice at a time, so that they are never all in memory both as messages and in the table.
-    pub async fn deliver_all(
-        &mut self,
-        peers: &mut Peers,
-        partition: &Partition,
-        results: Vec<Publication>,
-    ) -> Result<(), EpochError> {
-        self.deliver(peers, vec![self.ownership_changes(partition, &[])], partition.counts().vertices, results).await
-    }
-
-    /// The same for any core, with the `owners` that [`Publisher::address`] takes.
     pub async fn deliver(
         &mut self,
         peers: &mut Peers,
@@ -293,19 +278,6 @@ impl Publisher {
             superseded.table.catch_up(&self.table);
         }
     }
-
-    /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
-    fn ownership_changes(&self, partition: &Partition, arrived: &[Slot]) -> SendBuffers {
-        let homes = self.table.layout().epoch.homes();
-        let (changes, mut buffers) = (partition.changes(), SendBuffers::default());
-        let gained = changes.created.as_slice().iter().chain(arrived).filter(|&&slot| partition.exists(slot));
-        let vanished = changes.touched.as_slice().iter().filter(|&&slot| partition.has_vanished(slot));
-        for &slot in gained.chain(vanished) {
-            let id = partition.id(slot);
-            buffers.write(homes.of(id), &(id, partition.exists(slot)));
-        }
-        buffers
-    }
 }
 
 #[cfg(test)]
@@ -319,8 +291,8 @@ mod tests {
 
     use super::*;
     use crate::exchange::in_memory;
+    use crate::lanes::apply::Shard;
     use crate::rounds::RankChange;
-    use crate::shard::Shard;
 
     /// Applies a change, and stages a superstep that claims to have so many vertices.
     async fn stage(
@@ -329,7 +301,7 @@ mod tests {
         stamp: Stamp,
     ) -> Result<Arc<Published>, EpochError> {
         shard.apply_changes(peers, [change]).await?;
-        let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+        let inbox = peers.exchange(publisher.address(shard.ownership_changes(&[]), Vec::new())).await?;
         shard.commit();
         publisher.stage(&Arc::new(Summary { stamp, ..Summary::default() }), &inbox)
     }

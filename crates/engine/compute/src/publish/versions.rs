@@ -135,7 +135,7 @@ impl ResultVersions {
 fn graph_percent(workers: &[WorkerReport], started_bytes: u64) -> u64 {
     let used_percent = |worker: &WorkerReport| {
         let empty_bytes = if worker.share.vertices == 0 { EMPTY_BYTES_MAX } else { started_bytes };
-        let (used, limit) = (worker.needed_bytes(), worker.limit_mebibytes? << 20);
+        let (used, limit) = (worker.resident_bytes(), worker.limit_mebibytes? << 20);
         // With this room, a worker is full at the same percentage of it as of its limit.
         let room = limit.saturating_sub(empty_bytes * 100 / FULL_PERCENT);
         used.saturating_sub(empty_bytes).saturating_mul(100).checked_div(room)

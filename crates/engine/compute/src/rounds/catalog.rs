@@ -15,19 +15,13 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::CatalogError;
 use tidewater_protocol::results::ProgramSet;
 
-use super::Computation;
 use super::blamed::Blamed;
 use super::converging::Converging;
-use super::incremental::Incremental;
-use super::open_ended::OnPages;
 use super::triangles::Triangles;
-use crate::lanes::rounds::{BySlots, Computation as InLanes, Fixed};
+use crate::lanes::rounds::{BySlots, Computation, Fixed};
 
-/// Makes a program's computation from its parameters, its position in the settings, and the homes.
-type Maker = dyn Fn(&mut Parameters, u8, Homes) -> Result<Box<dyn Computation>, ParameterError> + Send + Sync;
-
-/// The same for the core of lanes.
-type LanesMaker = dyn Fn(&mut Parameters, u8, Homes, &Lanes) -> Result<Box<dyn InLanes>, ParameterError> + Send + Sync;
+/// Makes a program's computation from its parameters, its position in the settings, the homes and the lanes.
+type Maker = dyn Fn(&mut Parameters, u8, Homes, &Lanes) -> Result<Box<dyn Computation>, ParameterError> + Send + Sync;
 
 /// Makes a program from its parameters, and runs it plainly on a graph with some patience.
 type Runner = dyn Fn(&mut Parameters, &plain::Graph, usize) -> Result<PlainOutcome, ParameterError> + Send + Sync;
@@ -37,7 +31,6 @@ type PlainOutcome = Result<plain::Results, plain::RunError>;
 struct Entry {
     program: TypeId,
     maker: Arc<Maker>,
-    lanes_maker: Arc<LanesMaker>,
     runner: Arc<Runner>,
 }
 
@@ -70,7 +63,6 @@ impl Catalog {
         self.with_entry(
             name,
             make,
-            |program, number, homes| Box::new(Incremental::new(program, number, homes)),
             |program, number, homes, lanes| Box::new(Fixed::new(program, number, homes, lanes)),
             plainly,
         )
@@ -86,7 +78,6 @@ impl Catalog {
         self.with_entry(
             name,
             make,
-            |program, number, homes| Box::new(OnPages(Converging::new(program, number, homes))),
             |program, number, homes, _| Box::new(BySlots::new(Converging::new(program, number, homes))),
             plainly,
         )
@@ -102,7 +93,6 @@ impl Catalog {
         self.with_entry(
             name,
             make,
-            |program, number, homes| Box::new(OnPages(Triangles::new(program, number, homes))),
             |program, number, homes, _| Box::new(BySlots::new(Triangles::new(program, number, homes))),
             plainly,
         )
@@ -112,18 +102,14 @@ impl Catalog {
         mut self,
         name: &'static str,
         make: impl Fn(&mut Parameters) -> Result<P, ParameterError> + Send + Sync + 'static,
-        incrementally: fn(Blamed<P>, u8, Homes) -> Box<dyn Computation>,
-        in_lanes: fn(Blamed<P>, u8, Homes, &Lanes) -> Box<dyn InLanes>,
+        incrementally: fn(Blamed<P>, u8, Homes, &Lanes) -> Box<dyn Computation>,
         plainly: fn(&Blamed<P>, &plain::Graph, usize) -> PlainOutcome,
     ) -> Self {
         let make = Arc::new(move |given: &mut Parameters| make(given).map(|program| Blamed::new(name, program)));
-        let (make_again, make_for_lanes) = (Arc::clone(&make), Arc::clone(&make));
+        let make_again = Arc::clone(&make);
         let entry = Entry {
             program: TypeId::of::<P>(),
-            maker: Arc::new(move |given, number, homes| Ok(incrementally(make(given)?, number, homes))),
-            lanes_maker: Arc::new(move |given, number, homes, lanes| {
-                Ok(in_lanes(make_for_lanes(given)?, number, homes, lanes))
-            }),
+            maker: Arc::new(move |given, number, homes, lanes| Ok(incrementally(make(given)?, number, homes, lanes))),
             runner: Arc::new(move |given, graph, patience| Ok(plainly(&make_again(given)?, graph, patience))),
         };
         self.0.insert(name, entry);
@@ -143,7 +129,7 @@ impl Catalog {
         patience: usize,
     ) -> Result<plain::Results, CatalogError> {
         // The schema is checked as for a cluster.
-        self.make(spec, 0, Homes::SINGLE)?;
+        self.make(spec, 0, &Homes::SINGLE, &Lanes::in_turn(1))?;
         let (name, Entry { runner, .. }) = self.entry(spec)?;
         let outcome = containment::call(name, || runner(&mut Parameters::new(spec.clone()), graph, patience))?;
         let outcome = outcome.map_err(|reason| CatalogError::Parameters { program: spec.to_string(), reason })?;
@@ -157,7 +143,7 @@ impl Catalog {
         programs: &[ProgramSpec],
         model: Option<ModelFile>,
     ) -> Result<Vec<ProgramSpec>, CatalogError> {
-        let made = programs.iter().zip(self.make_all(programs, Homes::SINGLE)?);
+        let made = programs.iter().zip(self.try_out(programs)?);
         let mut resolved =
             Vec::from_iter(made.map(|(given, made)| made.map_or_else(|| given.clone(), |(spec, _)| spec)));
         let Some(model) = model else { return Ok(resolved) };
@@ -172,36 +158,36 @@ impl Catalog {
             Some((_, computation)) => computation.schema().clone(),
             None => Schema { name: spec.name.clone(), rounds: 0, columns: Vec::new(), group_columns: Vec::new() },
         };
-        Ok(programs.iter().zip(self.make_all(programs, Homes::SINGLE)?).map(describe).collect())
+        Ok(programs.iter().zip(self.try_out(programs)?).map(describe).collect())
+    }
+
+    /// About what some programs keep between them for each vertex or mirror.
+    pub fn slot_bytes(&self, programs: &[ProgramSpec]) -> Result<u64, CatalogError> {
+        Ok(self.try_out(programs)?.iter().flatten().map(|(_, computation)| computation.slot_bytes()).sum())
     }
 
     /// The computations of those that are on.
-    pub(super) fn instantiate(
-        &self,
-        programs: &[ProgramSpec],
-        homes: Homes,
-    ) -> Result<Vec<Box<dyn Computation>>, CatalogError> {
-        Ok(self.make_all(programs, homes)?.into_iter().flatten().map(|(_, computation)| computation).collect())
-    }
-
-    /// The same for the core of lanes.
-    pub(crate) fn instantiate_in_lanes(
+    pub(crate) fn instantiate(
         &self,
         programs: &[ProgramSpec],
         homes: &Homes,
         lanes: &Lanes,
-    ) -> Result<Vec<Box<dyn InLanes>>, CatalogError> {
-        self.make_all(programs, Homes::SINGLE)?;
-        let make = |(spec, number): (&ProgramSpec, u8)| {
-            let (name, Entry { lanes_maker, .. }) = self.entry(spec)?;
-            containment::call(name, || lanes_maker(&mut Parameters::new(spec.clone()), number, homes.clone(), lanes))?
-                .map_err(|reason| CatalogError::Parameters { program: spec.to_string(), reason })
-        };
-        programs.iter().zip(0..=u8::MAX).filter(|(spec, _)| !spec.is_off).map(make).collect()
+    ) -> Result<Vec<Box<dyn Computation>>, CatalogError> {
+        Ok(self.make_all(programs, homes, lanes)?.into_iter().flatten().map(|(_, computation)| computation).collect())
+    }
+
+    /// Makes programs only to check them, and to ask them about themselves.
+    fn try_out(&self, programs: &[ProgramSpec]) -> Result<Vec<Option<Made>>, CatalogError> {
+        self.make_all(programs, &Homes::SINGLE, &Lanes::in_turn(1))
     }
 
     /// None of the code of a program that is switched off is run, not even that which makes it.
-    fn make_all(&self, programs: &[ProgramSpec], homes: Homes) -> Result<Vec<Option<Made>>, CatalogError> {
+    fn make_all(
+        &self,
+        programs: &[ProgramSpec],
+        homes: &Homes,
+        lanes: &Lanes,
+    ) -> Result<Vec<Option<Made>>, CatalogError> {
         if programs.is_empty() {
             return Err(CatalogError::Empty);
         }
@@ -212,7 +198,7 @@ impl Catalog {
         if let Some((name, _)) = names.find(|(name, next)| name == next) {
             return Err(CatalogError::Repeated(name.clone()));
         }
-        let make = |(spec, number): (&ProgramSpec, u8)| (!spec.is_off).then(|| self.make(spec, number, homes.clone()));
+        let make = |(spec, number): (&ProgramSpec, u8)| (!spec.is_off).then(|| self.make(spec, number, homes, lanes));
         let made: Vec<_> = programs.iter().zip(0..=u8::MAX).map(make).map(Option::transpose).try_collect()?;
         let limits = made.iter().flatten().filter_map(|(spec, it)| Some((spec.name.clone(), it.triangle_limit()?)));
         if let Some((one, other)) = limits.tuple_windows().find(|(one, next)| one.1 != next.1) {
@@ -226,11 +212,12 @@ impl Catalog {
         self.0.get_key_value(spec.name.as_str()).map(|(&name, entry)| (name, entry)).ok_or_else(unknown)
     }
 
-    fn make(&self, spec: &ProgramSpec, number: u8, homes: Homes) -> Result<Made, CatalogError> {
+    fn make(&self, spec: &ProgramSpec, number: u8, homes: &Homes, lanes: &Lanes) -> Result<Made, CatalogError> {
         let refused = |reason| CatalogError::Parameters { program: spec.to_string(), reason };
         let (name, Entry { maker, .. }) = self.entry(spec)?;
         let mut parameters = Parameters::new(spec.clone());
-        let computation = containment::call(name, || maker(&mut parameters, number, homes))?.map_err(refused)?;
+        let computation =
+            containment::call(name, || maker(&mut parameters, number, homes.clone(), lanes))?.map_err(refused)?;
         let schema = computation.schema();
         if let Some(rule) = broken_rule(schema, name) {
             return Err(CatalogError::Schema { program: spec.to_string(), rule });

@@ -1,75 +1,18 @@
-//! Small partitions and a small program, for this module's tests.
+//! A small store and a small program, for this module's tests.
 
-use std::ops::{Deref, DerefMut};
-
-use tidewater_graph::{Graph, Partition, Place, Slot, VertexRef};
-use tidewater_model::{Edge, VertexId};
+use tidewater_lanes::{Place, Store};
+use tidewater_model::VertexId;
 use tidewater_programs::{Column, Meaning, Program, Row, Schema, Vertex, VertexContext, row};
 
-use super::values::RoundValues;
-
-/// Worker 0's partition. Worker 0 owns the ids below 100, worker 1 the next hundred, and so on.
-pub(super) struct Fixture(Partition);
-
-fn vertex(id: VertexId) -> VertexRef {
-    VertexRef { id, place: Place::new(id as usize / 100, false) }
-}
-
-impl Fixture {
-    /// Earlier supersteps have added these calls, and this one has changed nothing yet.
-    pub(super) fn settled(calls: impl IntoIterator<Item = (VertexId, VertexId)>) -> Self {
-        let mut fixture = Self(Partition::new(Graph::new(0), None));
-        calls.into_iter().for_each(|(src, dst)| fixture.add(src, dst));
-        fixture.commit();
-        fixture
-    }
-
-    pub(super) fn add(&mut self, src: VertexId, dst: VertexId) {
-        self.add_calls(Edge { src, dst, weight: 1, time: 0 }, vertex(src).place, vertex(dst).place);
-    }
-
-    pub(super) fn remove(&mut self, src: VertexId, dst: VertexId) {
-        self.remove_edge(vertex(src), vertex(dst));
-    }
-
-    pub(super) fn make_hub(&mut self, id: VertexId) {
-        self.0.set_place(self.slot(id), Place::new(vertex(id).place.owner(), true));
-    }
-
-    pub(super) fn slot(&self, id: VertexId) -> Slot {
-        self.index().slot(id).unwrap()
-    }
-
-    pub(super) fn ids(&self, slots: impl IntoIterator<Item = Slot>) -> Vec<VertexId> {
-        slots.into_iter().map(|slot| self.id(slot)).collect()
-    }
-
-    /// Values in which every vertex has its own id, in each of some rounds.
-    pub(super) fn ids_as_values(&self, rounds: usize) -> RoundValues<u64> {
-        let mut values = RoundValues::new(rounds, false);
-        for round in 0..rounds {
-            self.index().slots_from(0).for_each(|slot| _ = values.set(round, slot, self.id(slot)));
-        }
-        values
-    }
-}
-
-impl Deref for Fixture {
-    type Target = Partition;
-
-    fn deref(&self) -> &Partition {
-        &self.0
-    }
-}
-
-impl DerefMut for Fixture {
-    fn deref_mut(&mut self) -> &mut Partition {
-        &mut self.0
-    }
+/// One that knows these ids, in the slots from 0 on.
+pub(crate) fn store_of(ids: &[VertexId]) -> Store {
+    let mut store = Store::new(0, 1, None);
+    ids.iter().for_each(|&id| _ = store.lane_of_id_mut(id).find_or_insert(id, Place::default()));
+    store
 }
 
 /// Groups the vertices with more than one neighbour by their degree. Rows and ranks are the sizes of the groups.
-pub(super) struct ByDegree;
+pub(crate) struct ByDegree;
 
 impl Program for ByDegree {
     type Value = u64;
@@ -110,7 +53,7 @@ impl Program for ByDegree {
 }
 
 /// Reads ids that are each followed by one number of eight bytes.
-pub(super) fn rows(bytes: &[u8]) -> Vec<(VertexId, u64)> {
+pub(crate) fn rows(bytes: &[u8]) -> Vec<(VertexId, u64)> {
     bytes.chunks(16).map(|row| bytemuck::pod_read_unaligned::<[u64; 2]>(row).into()).collect()
 }
 

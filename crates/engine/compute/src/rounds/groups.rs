@@ -6,9 +6,8 @@
 use std::marker::PhantomData;
 
 use bytemuck::Pod;
-use itertools::Itertools;
 use tidewater_graph::{CannotUndo, Checked, PREFETCH_BATCH, UndoLog, UndoStep};
-use tidewater_model::hash::{Map, checksum};
+use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Program;
 use tidewater_protocol::epoch::Homes;
@@ -17,7 +16,7 @@ use tidewater_protocol::error::EpochError;
 use super::members::Members;
 use super::publication::{PublicationWriter, RankChange};
 use super::wire::Keyed;
-use crate::exchange::{Channel, Inbox, SendBuffers};
+use crate::exchange::SendBuffers;
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
 pub(crate) struct Groups<P: Program> {
@@ -68,40 +67,12 @@ impl<P: Program> Groups<P> {
         Ok(())
     }
 
-    /// A wrapping sum over the groups, for tests.
-    pub(crate) fn digest(&self) -> u64 {
-        self.by_key.iter().map(|(key, members)| checksum(key.get(), members.as_bytes())).fold(0, u64::wrapping_add)
-    }
-
-    /// What a larger table would take, if the members in this inbox could make it outgrow the present one. Both are held
-    /// while it grows, and no number of slices divides that.
-    pub(crate) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
-        let arriving = inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)).flatten().map(<[_]>::len);
-        self.growth_bytes_for(arriving.sum())
-    }
-
     /// The same for so many members.
     pub(crate) fn growth_bytes_for(&self, arriving: usize) -> u64 {
         let groups = self.by_key.len() + arriving;
         // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
         let buckets = if groups > self.by_key.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
         (buckets * (size_of::<(Checked<u64>, Members)>() + 1)) as u64
-    }
-
-    /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
-    /// Without a writer it only takes them in, and [`Groups::publish_all`] must follow.
-    pub(crate) fn absorb(
-        &mut self,
-        program: &P,
-        number: u8,
-        inbox: &Inbox,
-        writer: Option<&mut PublicationWriter>,
-    ) -> Result<(), EpochError> {
-        let leavers: Vec<&[_]> = inbox.plain_items(Channel::Leavers(number)).try_collect()?;
-        let members: Vec<&[_]> = inbox.plain_items(Channel::Members(number)).try_collect()?;
-        let changes = MemberChange::all(program, leavers.into_iter().flatten(), members.into_iter().flatten())?;
-        self.apply(program, changes, writer);
-        Ok(())
     }
 
     /// Gives up the groups that have another home now, and addresses their members to it, for [`Groups::absorb`].

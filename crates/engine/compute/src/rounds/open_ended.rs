@@ -1,20 +1,18 @@
 //! Programs that share the fixed rounds' exchanges and then ask for as many more as they need, and the limits on that.
 
-use std::sync::Arc;
-
+use tidewater_graph::Slot;
 use tidewater_graph::check::CrcHasher;
-use tidewater_graph::{Partition, Renumbering, Slot};
 use tidewater_programs::Schema;
 use tidewater_protocol::control::{Cause, SwitchOff};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{LONG_HISTORIES_PERCENT, MemoryGuard};
 
+use super::Publication;
 use super::view::SlotView;
-use super::{Computation, Publication};
 use crate::exchange::{Inbox, Outbox, Peers};
 use crate::limits::rounds_programs::{EXCHANGES_MAX, HISTORY_GROWTH_BYTES_MIN, HISTORY_GROWTH_VERTEX_BYTES};
 
-/// Such a program's state on one worker. It runs on one thread, over either core's graph.
+/// Such a program's state on one worker. It runs on one thread.
 pub(crate) trait OpenEnded: Send + 'static {
     /// The most rounds that its schema may ask for.
     const ROUNDS_MAX: usize;
@@ -53,11 +51,8 @@ pub(crate) trait OpenEnded: Send + 'static {
     /// Hashes all that stays the same from one superstep to the next.
     fn hash_settings(&self, state: &mut CrcHasher);
 
-    /// See [`Computation::compact`].
-    fn compact(&mut self, renumbering: &Arc<Renumbering>);
-
-    /// See [`Computation::continue_compaction`].
-    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize);
+    /// Panics if the way in which its items are packed has changed in memory. It comes before any result counts.
+    fn ensure_layout(&self);
 }
 
 /// How far a program has come in this superstep, and at what cost. The default is that of one with fixed rounds.
@@ -125,75 +120,5 @@ impl Allowance {
             }
             _ => Ok(()),
         }
-    }
-}
-
-/// Such a program on the paged core.
-pub(super) struct OnPages<T>(pub T);
-
-impl<T: OpenEnded> Computation for OnPages<T> {
-    fn schema(&self) -> &Schema {
-        self.0.schema()
-    }
-
-    fn fixed_rounds(&self) -> usize {
-        1
-    }
-
-    fn rounds_max(&self) -> usize {
-        T::ROUNDS_MAX
-    }
-
-    fn begin(&mut self, slice_vertices: usize, partition: &Partition) {
-        self.0.begin(slice_vertices, partition);
-    }
-
-    fn effort(&self) -> Effort {
-        self.0.effort()
-    }
-
-    fn compute(&mut self, _round: usize, partition: &Partition, outbox: &mut Outbox) {
-        self.0.compute(partition, outbox);
-    }
-
-    fn absorb(&mut self, _round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        self.0.absorb(partition, inbox)
-    }
-
-    fn growth_bytes(&self, inbox: &Inbox) -> u64 {
-        self.0.growth_bytes(inbox)
-    }
-
-    fn take_publication(&mut self) -> Result<Publication, EpochError> {
-        self.0.take_publication()
-    }
-
-    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
-        self.0.pack(departing, partition, outbox);
-    }
-
-    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        self.0.unpack(partition, inbox)
-    }
-
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        self.0.hand_over(peers, outbox);
-    }
-
-    fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        self.0.take_over(inbox);
-        Ok(())
-    }
-
-    fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
-        self.0.compact(renumbering);
-    }
-
-    fn hash_settings(&self, state: &mut CrcHasher) {
-        self.0.hash_settings(state);
-    }
-
-    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
-        self.0.continue_compaction(partition, budget);
     }
 }

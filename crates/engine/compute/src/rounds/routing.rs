@@ -1,9 +1,9 @@
 //! Who needs an owned vertex's values.
 //!
 //! Nobody keeps a list of who mirrors a vertex: that follows from its neighbours' places, and so cannot go stale when
-//! they change. Only dense mode, which would work it out again in every round, writes it down for the superstep.
+//! they change.
 
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::Slot;
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::Hubs;
 
@@ -41,7 +41,6 @@ impl Router {
         mut send: impl FnMut(Recipient),
     ) {
         let last_routed = self.last_routed.as_mut_slice();
-        graph.prefetch_places_if_many(slot);
         for (other, weights) in graph.neighbours(slot) {
             let place = graph.place(other);
             if !reads_neighbours(hubs, place) {
@@ -73,34 +72,6 @@ pub(super) fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &im
     needed
 }
 
-/// Every owned vertex's recipients. Most are workers, which take a sixth of the room of a hub, so they are kept apart.
-#[derive(Default)]
-pub(super) struct RoutingTable {
-    workers: Lists<u16>,
-    hubs: Lists<(Slot, Weights)>,
-}
-
-impl RoutingTable {
-    pub(super) fn new(hubs: Hubs, graph: &Partition, workers: usize) -> Self {
-        let (mut table, mut router) = (Self::default(), Router::new(workers));
-        let owned = Vec::from_iter(graph.owned());
-        for slot in graph.prefetching(&owned, |other| graph.prefetch_place(other)) {
-            let note = |recipient| match recipient {
-                Recipient::Worker(rank) => table.workers.push(slot, rank),
-                Recipient::Hub(hub, weights) => table.hubs.push(slot, (hub, weights)),
-            };
-            router.route(slot, hubs, graph, |_, _| {}, note);
-        }
-        table
-    }
-
-    #[inline]
-    pub(super) fn recipients(&self, slot: Slot) -> impl Iterator<Item = Recipient> {
-        let workers = self.workers.of(slot).iter().map(|&rank| Recipient::Worker(rank));
-        workers.chain(self.hubs.of(slot).iter().map(|&(hub, weights)| Recipient::Hub(hub, weights)))
-    }
-}
-
 /// A list for each slot, written in the order of the slots.
 #[derive(Default)]
 pub(crate) struct Lists<T> {
@@ -118,23 +89,5 @@ impl<T> Lists<T> {
     pub(crate) fn of(&self, slot: Slot) -> &[T] {
         let start = |slot: Slot| self.starts.get(slot as usize).map_or(self.items.len(), |&start| start as usize);
         &self.items[start(slot)..start(slot + 1)]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::rounds::fixture::Fixture;
-
-    #[test]
-    fn a_worker_is_a_recipient_once_and_a_hub_only_as_the_program_needs() {
-        let mut graph = Fixture::settled([(1, 100), (1, 101), (1, 2), (2, 100), (3, 200)]);
-        graph.make_hub(200);
-        let recipients = |hubs, id| RoutingTable::new(hubs, &graph, 3).recipients(graph.slot(id)).collect::<Vec<_>>();
-        assert_eq!(recipients(Hubs::Scanned, 1), [Recipient::Worker(1)]);
-        assert_eq!(recipients(Hubs::Scanned, 2), [Recipient::Worker(1)]);
-        assert_eq!(recipients(Hubs::Scanned, 3), [Recipient::Worker(2)]);
-        assert_eq!(recipients(Hubs::Tallied, 3), [Recipient::Hub(graph.slot(200), Weights { made: 0, received: 1 })]);
-        assert_eq!(recipients(Hubs::IgnoredAbove(0), 3), []);
     }
 }

@@ -5,17 +5,14 @@
 //! small count loses its zeros, and a field that is the same everywhere takes nothing. Nothing is rounded: an item
 //! that does not fit widens its own page, at worst to the size of the type.
 //!
-//! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
-//! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
+//! Growing and widening copy one page, so neither costs more in a larger partition.
 //!
 //! Each item is followed by its parity, which is checked whenever the item is read or replaced. An item that was read
 //! from the wrong bits could pass, so each page's layout has parity too. Checking that at every reading
 //! would cost too much. It is checked before the page is dropped, and in each superstep before any result counts.
 
-use std::sync::Arc;
-
 use bytemuck::{Pod, bytes_of, zeroed_vec};
-use tidewater_graph::{CannotUndo, Renumbering, Slot, UndoLog, UndoStep, check, ensure_parity, prefetch};
+use tidewater_graph::{Slot, check, ensure_parity, prefetch};
 
 use super::words::{difference, from_words, width, word};
 use crate::rounds::words;
@@ -29,10 +26,6 @@ const WORD_BITS: usize = u64::BITS as usize;
 pub(super) struct SlotVec<T> {
     base: Option<WithParity<T>>,
     pages: Vec<Page<T>>,
-    /// While there is this, it stands for every slot beyond the pages.
-    unmoved: Option<Box<Unmoved<T>>>,
-    /// The items that have been replaced.
-    undo: UndoLog<(Slot, WithParity<T>)>,
 }
 
 /// An item, or a difference of two, with the parity that it had when it was set.
@@ -61,24 +54,16 @@ impl<T: Pod> WithParity<T> {
     }
 }
 
-/// The items as they were before a compaction.
-#[derive(Clone)]
-struct Unmoved<T> {
-    renumbering: Arc<Renumbering>,
-    items: SlotVec<T>,
-}
-
 /// A borrowed [`SlotVec`], which a loop can keep in registers.
 #[derive(Clone, Copy)]
 pub(super) struct SlotView<'a, T> {
     base: WithParity<T>,
     pages: &'a [Page<T>],
-    unmoved: Option<&'a Unmoved<T>>,
 }
 
 impl<T: Pod> SlotVec<T> {
     pub(super) fn new() -> Self {
-        Self { base: None, pages: Vec::new(), unmoved: None, undo: UndoLog::default() }
+        Self { base: None, pages: Vec::new() }
     }
 
     /// One in which a slot that was never set has zeros.
@@ -89,31 +74,19 @@ impl<T: Pod> SlotVec<T> {
     #[inline(always)]
     pub(super) fn view(&self) -> SlotView<'_, T> {
         let base = self.base.unwrap_or_else(|| WithParity::new(T::zeroed()));
-        SlotView { base, pages: &self.pages, unmoved: self.unmoved.as_deref() }
+        SlotView { base, pages: &self.pages }
     }
 
     /// Returns the old item.
     #[inline(always)]
     pub(super) fn set(&mut self, slot: Slot, item: T) -> T {
-        let old = self.replace(slot, item);
-        if bytes_of(&old.item) != bytes_of(&item) {
-            self.undo.record(|| (slot, old));
-        }
-        old.checked()
-    }
-
-    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
-        self.undo = std::mem::take(&mut self.undo).step(step, |(slot, old)| _ = self.set(slot, old.checked()))?;
-        Ok(())
+        self.replace(slot, item).checked()
     }
 
     #[inline(always)]
     fn replace(&mut self, slot: Slot, item: T) -> WithParity<T> {
         let (number, position) = locate(slot);
         if number >= self.pages.len() {
-            if let Some(unmoved) = &mut self.unmoved {
-                return unmoved.replace(slot, item);
-            }
             self.pages.resize_with(number + 1, || Page::blank(0, &[]));
         }
         let base = *self.base.get_or_insert_with(|| WithParity::new(item));
@@ -137,35 +110,9 @@ impl<T: Pod> SlotVec<T> {
         self.pages[number] = page;
     }
 
-    /// Follows a compaction, without moving any item yet.
-    pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
-        self.undo.note_compaction();
-        if !self.pages.is_empty() || self.unmoved.is_some() {
-            let empty = Self { base: self.base, undo: std::mem::take(&mut self.undo), ..Self::new() };
-            let items = std::mem::replace(self, empty);
-            self.unmoved = Some(Box::new(Unmoved { renumbering: Arc::clone(renumbering), items }));
-        }
-    }
-
-    /// Moves pages of items to their new slots, and takes their number from `budget`, until none or nothing is left.
-    /// Only the slots that `is_kept` keep theirs. First it checks every page's layout, even with nothing to move.
-    pub(super) fn continue_compaction(&mut self, slot_count: Slot, is_kept: impl Fn(Slot) -> bool, budget: &mut usize) {
-        let generations = std::iter::successors(Some(&*self), |items| Some(&items.unmoved.as_ref()?.items));
-        generations.flat_map(|items| &items.pages).for_each(Page::ensure_layout);
-        while let (Some(unmoved), 1..) = (&self.unmoved, *budget) {
-            let (old, first) = (unmoved.items.view(), (self.pages.len() * PAGE_SLOTS) as Slot);
-            let end = slot_count.min(first + PAGE_SLOTS as Slot);
-            let base = old.base.checked();
-            let item = |slot| if is_kept(slot) { old.get(unmoved.renumbering.old_slot(slot)) } else { base };
-            let differences = Vec::from_iter((first..end).map(|slot| difference(&item(slot), &base)));
-            let mut page = Page::blank(differences.len(), &differences);
-            page.fill(differences.iter().copied());
-            self.pages.push(page);
-            *budget = budget.saturating_sub(differences.len());
-            if end == slot_count {
-                self.unmoved = None;
-            }
-        }
+    /// Panics if any page's layout has changed in memory.
+    pub(super) fn ensure_layout(&self) {
+        self.pages.iter().for_each(Page::ensure_layout);
     }
 }
 
@@ -173,10 +120,7 @@ impl<T: Pod> SlotView<'_, T> {
     #[inline(always)]
     pub(super) fn get(self, slot: Slot) -> T {
         let (number, position) = locate(slot);
-        // The rare case gives a place and not an item. An item would come back through memory, and so would every other
-        // then, which stalls each read of a part of it.
-        let found = self.pages.get(number).map(|page| (page, position)).or_else(|| self.unmoved?.locate(slot));
-        found.map_or(self.base, |(page, position)| page.get(position).difference(self.base)).checked()
+        self.pages.get(number).map_or(self.base, |page| page.get(position).difference(self.base)).checked()
     }
 
     #[inline(always)]
@@ -188,23 +132,6 @@ impl<T: Pod> SlotView<'_, T> {
             prefetch(first);
             prefetch(second);
         }
-    }
-}
-
-impl<T: Pod> Unmoved<T> {
-    #[cold]
-    #[inline(never)]
-    fn locate(&self, slot: Slot) -> Option<(&Page<T>, usize)> {
-        let old_slot = self.renumbering.old_slot(slot);
-        let (number, position) = locate(old_slot);
-        let found = self.items.pages.get(number).map(|page| (page, position));
-        found.or_else(|| self.items.unmoved.as_ref()?.locate(old_slot))
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn replace(&mut self, slot: Slot, item: T) -> WithParity<T> {
-        self.items.replace(self.renumbering.old_slot(slot), item)
     }
 }
 
@@ -352,21 +279,14 @@ mod tests {
         assert_eq!(item_bits(&items), [6, 6, 6]);
         items.set(PAGE_SLOTS as Slot, [u64::MAX, 7, 0]);
         assert_eq!(item_bits(&items), [6, 66, 6]);
-        items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..SLOTS), SLOTS)));
-        items.continue_compaction(SLOTS, |slot| slot > PAGE_SLOTS as Slot, &mut (SLOTS as usize));
-        assert_eq!(item_bits(&items), [0, 6, 6]);
     }
 
     #[test]
     fn an_item_that_has_changed_is_neither_read_nor_replaced_nor_moved() {
-        let sequels: [fn(&mut SlotVec<[u64; 2]>); 4] = [
+        let sequels: [fn(&mut SlotVec<[u64; 2]>); 3] = [
             |items| _ = items.view().get(1),
             |items| _ = items.set(1, [0, 0]),
             |items| _ = items.set(2, [u64::MAX, u64::MAX]),
-            |items| {
-                items.compact(&Arc::new(Renumbering::new(vec![2, 1, 0], 3)));
-                items.continue_compaction(3, |_| true, &mut 3);
-            },
         ];
         for (sequel, largest) in sequels.into_iter().flat_map(|sequel| [(sequel, 9), (sequel, u64::MAX)]) {
             let mut sound = SlotVec::new();
@@ -414,34 +334,22 @@ mod tests {
             let mut items = SlotVec::new();
             (0..16).for_each(|slot| _ = items.set(slot, u64::from(slot)));
             harm(&mut items.pages[0], bit);
-            assert!(is_noticed(|| items.continue_compaction(16, |_| true, &mut 0)));
+            assert!(is_noticed(|| items.ensure_layout()));
             assert!(is_noticed(|| items.set(20, u64::MAX)));
-            items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..16), 16)));
-            assert!(is_noticed(|| items.continue_compaction(16, |_| false, &mut 16)));
         }
     }
 
-    /// Sets items that differ from one another in a few bits or in many, and meanwhile follows a compaction.
-    fn check<T: Pod + PartialEq + std::fmt::Debug>(
-        first: u64,
-        steps: &[(Slot, [u64; 3])],
-        order: &[Slot],
-    ) -> TestCaseResult {
+    /// Sets items that differ from one another in a few bits or in many.
+    fn check<T: Pod + PartialEq + std::fmt::Debug>(first: u64, steps: &[(Slot, [u64; 3])]) -> TestCaseResult {
         let (mut items, mut model) = (SlotVec::<T>::zeroed(), BTreeMap::new());
         if first > 0 {
             items = SlotVec::new();
             items.set(SLOTS, from_words(|_| first));
         }
         let unset: T = from_words(|_| first);
-        for (number, &(slot, flips)) in steps.iter().enumerate() {
+        for &(slot, flips) in steps {
             let item = from_words(|index| first ^ flips[index]);
             prop_assert_eq!(items.set(slot, item), model.insert(slot, item).unwrap_or(unset));
-            if number == steps.len() / 2 {
-                items.compact(&Arc::new(Renumbering::new(order.to_vec(), 2 * SLOTS)));
-                model = (0..).zip(order).filter_map(|(slot, old)| Some((slot, *model.get(old)?))).collect();
-            } else if number % 30 == 0 {
-                items.continue_compaction(SLOTS, |_| true, &mut 1);
-            }
         }
         for slot in 0..2 * SLOTS {
             items.view().prefetch(slot);
@@ -459,13 +367,12 @@ mod tests {
         fn items_of_every_size_and_width_are_kept_exactly(
             first in prop_oneof![Just(0), any::<u64>()],
             steps in [0..=64_u32, 0..=64, 0..=64].prop_flat_map(|widths| prop::collection::vec((0..SLOTS, widths.map(bits)), 0..300)),
-            order in prop::sample::subsequence(Vec::from_iter(0..2 * SLOTS), 0..SLOTS as usize).prop_shuffle(),
         ) {
-            check::<()>(first, &steps, &order)?;
-            check::<u8>(first, &steps, &order)?;
-            check::<u64>(first, &steps, &order)?;
-            check::<[u8; 10]>(first, &steps, &order)?;
-            check::<[u64; 3]>(first, &steps, &order)?;
+            check::<()>(first, &steps)?;
+            check::<u8>(first, &steps)?;
+            check::<u64>(first, &steps)?;
+            check::<[u8; 10]>(first, &steps)?;
+            check::<[u64; 3]>(first, &steps)?;
         }
     }
 }

@@ -3,15 +3,9 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{CannotUndo, Checked, Graph, Renumbering, Slot, UndoLog, UndoStep};
-use tidewater_model::VertexId;
-use tidewater_model::format::FormatError;
-use tidewater_model::hash::{Map, mix_all};
+use tidewater_graph::{CannotUndo, Checked, Slot, UndoLog, UndoStep};
+use tidewater_model::hash::Map;
 use tidewater_programs::Vote;
-use tidewater_protocol::error::EpochError;
-
-use super::wire::known_slot;
-use crate::exchange::SendBuffers;
 
 /// Each owned hub's tally in each round.
 pub(crate) struct Tallies {
@@ -35,9 +29,6 @@ enum UndoRecord {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PackedTallies(Vec<Vec<(u64, u64)>>);
 
-/// A hub, a key, and the change in its votes.
-pub(crate) type VoteChange = (VertexId, u64, i64);
-
 impl Tallies {
     pub(crate) fn new(rounds: usize) -> Self {
         Self { rounds, by_hub: Map::default(), undo: UndoLog::default() }
@@ -53,14 +44,6 @@ impl Tallies {
         self.replace(hub, Some((0..self.rounds).map(|round| votes(round).into_iter().collect()).collect()));
     }
 
-    /// The same a round at a time, from round 0 on.
-    pub(crate) fn count_round(&mut self, hub: Slot, round: usize, votes: impl Iterator<Item = Vote>) {
-        if round == 0 {
-            self.count(hub, |_| []);
-        }
-        self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round] = votes.collect());
-    }
-
     pub(crate) fn remove(&mut self, slot: Slot) {
         self.replace(slot, None);
     }
@@ -74,21 +57,6 @@ impl Tallies {
             self.by_hub.values_mut().flatten().for_each(Tally::settle);
         }
         Ok(())
-    }
-
-    /// A wrapping sum over the votes, for tests.
-    pub(crate) fn digest(&self, graph: &Graph) -> u64 {
-        let mut digest = 0_u64;
-        for (hub, tallies) in &self.by_hub {
-            for (tally, round) in tallies.iter().zip(0..) {
-                let of_tally = mix_all([graph.id(hub.get()), round, tally.total(), tally.winner().unwrap_or(0)]);
-                digest = tally
-                    .amounts()
-                    .map(|(key, amount)| mix_all([of_tally, key, amount]))
-                    .fold(digest, u64::wrapping_add);
-            }
-        }
-        digest
     }
 
     fn replace(&mut self, hub: Slot, tallies: Option<Vec<Tally>>) {
@@ -113,27 +81,6 @@ impl Tallies {
         self.undo.record(|| (hub, UndoRecord::Added { round, key, change }));
     }
 
-    /// Takes in a round's changes of votes. Returns the hubs that they were for.
-    pub(crate) fn absorb(
-        &mut self,
-        round: usize,
-        changes: impl Iterator<Item = Result<VoteChange, FormatError>>,
-        graph: &Graph,
-    ) -> Result<Vec<Slot>, EpochError> {
-        let mut hubs = Vec::new();
-        for item in changes {
-            let (id, key, change) = item?;
-            let slot = known_slot(graph.index(), id)?;
-            // Votes may have been sent before the news that their hub is no longer one.
-            if graph.place(slot).is_hub() {
-                self.add(slot, round, key, change);
-                hubs.push(slot);
-            }
-        }
-        hubs.iter().for_each(|&hub| self.settle(hub, round));
-        Ok(hubs)
-    }
-
     /// Gives up the tallies of a vertex that is leaving.
     pub(crate) fn pack(&mut self, slot: Slot) -> PackedTallies {
         let Some(tallies) = self.by_hub.get(&Checked::new(slot)) else { return PackedTallies::default() };
@@ -146,14 +93,6 @@ impl Tallies {
         if rounds.len() == self.rounds {
             self.count(slot, |round| rounds[round].iter().map(|&(key, amount)| Vote { key, amount }));
         }
-    }
-
-    /// Follows a compaction.
-    pub(crate) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
-        let mut old = std::mem::take(&mut self.by_hub);
-        let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
-        let mut take = |hub| old.remove(&Checked::new(renumbering.old_slot(hub)));
-        self.by_hub.extend(hubs.filter_map(|hub| Some((Checked::new(hub), take(hub)?))));
     }
 }
 
@@ -218,57 +157,13 @@ impl FromIterator<Vote> for Tally {
     }
 }
 
-/// The changes that one worker's vertices make to hubs' tallies in one round, by hub and key.
-#[derive(Debug, Default)]
-pub(crate) struct VoteChanges(Map<(Slot, u64), i64>);
-
-impl VoteChanges {
-    #[inline]
-    pub(crate) fn replace(&mut self, hub: Slot, old: Option<Vote>, new: Option<Vote>) {
-        if old == new {
-            return;
-        }
-        for (vote, sign) in [(old, -1), (new, 1)] {
-            if let Some(Vote { key, amount }) = vote {
-                let change = self.0.entry((hub, key)).or_default();
-                *change = change.wrapping_add((amount as i64).wrapping_mul(sign));
-            }
-        }
-    }
-
-    /// One [`VoteChange`] for each hub and key, however many vertices had a say.
-    pub(crate) fn combined(self, graph: &Graph) -> SendBuffers {
-        let mut buffers = SendBuffers::default();
-        for ((hub, key), change) in self.0.into_iter().filter(|(_, change)| *change != 0) {
-            buffers.write(graph.place(hub).owner(), &(graph.id(hub), key, change));
-        }
-        buffers
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use tidewater_model::format::take;
     use tidewater_programs::plurality;
 
     use super::*;
-    use crate::rounds::fixture::{Fixture, flip, is_noticed};
-
-    /// Sends the changes as a worker would to itself.
-    fn deliver(changes: VoteChanges, tallies: &mut Tallies, graph: &Graph) -> Vec<Slot> {
-        let mut buffers = changes.combined(graph);
-        let mut body = buffers.to(0).as_slice();
-        tallies.absorb(1, std::iter::from_fn(|| (!body.is_empty()).then(|| take(&mut body))), graph).unwrap()
-    }
-
-    #[test]
-    fn votes_for_a_former_hub_are_dropped() {
-        let (graph, mut changes, mut tallies) = (Fixture::settled([(1, 2)]), VoteChanges::default(), Tallies::new(2));
-        changes.replace(graph.slot(1), None, Some(Vote { key: 7, amount: 1 }));
-        assert_eq!(deliver(changes, &mut tallies, &graph), []);
-        assert!(tallies.get(graph.slot(1), 1).is_none());
-    }
+    use crate::rounds::fixture::{flip, is_noticed};
 
     #[test]
     fn a_tally_that_has_changed_is_not_read() {
@@ -287,16 +182,14 @@ mod tests {
         fn a_tally_agrees_with_a_recount_also_after_a_move(
             supersteps in prop::collection::vec(prop::collection::vec((0..6_usize, 0..4_u64, 0..3_u64), 1..5), 1..20),
         ) {
-            let mut graph = Fixture::settled([(1, 2)]);
-            graph.make_hub(1);
-            let (hub, mut votes, mut tallies) = (graph.slot(1), [Vote::default(); 6], Tallies::new(2));
+            let (hub, mut votes, mut tallies) = (1, [Vote::default(); 6], Tallies::new(2));
             for (number, superstep) in supersteps.into_iter().enumerate() {
-                let mut changes = VoteChanges::default();
                 for (voter, key, amount) in superstep {
                     let old = std::mem::replace(&mut votes[voter], Vote { key, amount });
-                    changes.replace(hub, Some(old), Some(votes[voter]));
+                    tallies.add(hub, 1, old.key, -(old.amount as i64));
+                    tallies.add(hub, 1, key, amount as i64);
                 }
-                deliver(changes, &mut tallies, &graph);
+                tallies.settle(hub, 1);
                 if number % 4 == 3 {
                     let packed = tallies.pack(hub);
                     tallies.unpack(hub, &packed);

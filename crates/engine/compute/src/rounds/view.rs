@@ -1,7 +1,16 @@
-//! A worker's graph by slots, as programs that run on one thread see it, whichever core holds it.
+//! A worker's graph by slots, as programs that run on one thread see it.
 
-use tidewater_graph::{IdIndex, Partition, Place, Slot, WeightChange};
+use tidewater_graph::{Place, Slot};
 use tidewater_model::{Activity, Rank, VertexId, Weights};
+
+/// One change to the weights between an owned vertex and a neighbour.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WeightChange {
+    pub slot: Slot,
+    pub other: Slot,
+    pub before: Weights,
+    pub after: Weights,
+}
 
 /// The ids of a worker's vertices and mirrors.
 pub(crate) trait Ids {
@@ -47,8 +56,6 @@ pub(crate) trait SlotView {
     /// Goes through owned vertices, having fetched the neighbours of each some way ahead. `also` is called with each vertex
     /// and each of its neighbours a little before they are reached, unless those are very many.
     fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot>;
-    /// Fetches the places of the neighbours that [`SlotView::prefetching`] has left out.
-    fn prefetch_places_if_many(&self, slot: Slot);
     fn prefetch_place(&self, slot: Slot);
 
     /// Whether every vertex counts as created, so that no change of weights is listed.
@@ -61,85 +68,4 @@ pub(crate) trait SlotView {
     fn vanished(&self) -> impl Iterator<Item = Slot>;
     /// Those of each pair are in order.
     fn weight_changes(&self) -> impl Iterator<Item = WeightChange>;
-}
-
-/// Writes methods that call those of the same names, of something that derefs to `$target`.
-macro_rules! forward {
-    ($target:ty; $(fn $method:ident(&self $(, $argument:ident: $type:ty)*) -> $output:ty;)*) => {$(
-        #[inline(always)]
-        fn $method(&self $(, $argument: $type)*) -> $output {
-            <$target>::$method(self $(, $argument)*)
-        }
-    )*};
-}
-
-impl Ids for IdIndex {
-    forward! {
-        IdIndex;
-        fn slot_count(&self) -> Slot;
-        fn is_used(&self, slot: Slot) -> bool;
-        fn id(&self, slot: Slot) -> VertexId;
-        fn slot(&self, id: VertexId) -> Option<Slot>;
-        fn prefetch_id(&self, slot: Slot) -> ();
-        fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone, also: impl FnMut(Slot)) -> ();
-    }
-}
-
-impl SlotView for Partition {
-    forward! {
-        tidewater_graph::Graph;
-        fn index(&self) -> &impl Ids;
-        fn rank(&self) -> Rank;
-        fn place(&self, slot: Slot) -> Place;
-        fn owns(&self, slot: Slot) -> bool;
-        fn owned(&self) -> impl Iterator<Item = Slot>;
-        fn exists(&self, slot: Slot) -> bool;
-        fn is_flagged(&self, slot: Slot) -> bool;
-        fn is_cleared(&self, slot: Slot) -> bool;
-        fn degree(&self, slot: Slot) -> usize;
-        fn out_degree(&self, slot: Slot) -> u32;
-        fn in_degree(&self, slot: Slot) -> u32;
-        fn activity(&self, slot: Slot) -> Activity<'_>;
-        fn neighbours(&self, slot: Slot) -> impl Iterator<Item = (Slot, Weights)>;
-        fn weights(&self, slot: Slot, other: Slot) -> Weights;
-        fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot>;
-        fn prefetch_place(&self, slot: Slot) -> ();
-    }
-
-    forward! {
-        Partition;
-        fn for_each_mirror_neighbour(&self, mirrors: &[Slot], visit: impl FnMut(usize, Slot)) -> ();
-    }
-
-    #[inline(always)]
-    fn prefetch_places_if_many(&self, slot: Slot) {
-        self.neighbour_slice(slot).prefetch_if_long(|other| self.prefetch_place(other));
-    }
-
-    #[inline]
-    fn is_everything(&self) -> bool {
-        self.changes().is_everything()
-    }
-
-    fn created(&self) -> impl Iterator<Item = Slot> {
-        self.changes().created.as_slice().iter().copied()
-    }
-
-    #[inline]
-    fn is_created(&self, slot: Slot) -> bool {
-        self.changes().created.contains(slot)
-    }
-
-    fn remarked(&self) -> impl Iterator<Item = Slot> {
-        self.changes().reflagged.iter().copied()
-    }
-
-    fn vanished(&self) -> impl Iterator<Item = Slot> {
-        let touched = self.changes().touched.as_slice().iter().copied();
-        touched.filter(|&slot| !self.exists(slot) && !self.is_created(slot))
-    }
-
-    fn weight_changes(&self) -> impl Iterator<Item = WeightChange> {
-        self.changes().weights.iter().copied()
-    }
 }

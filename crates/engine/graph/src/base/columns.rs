@@ -57,10 +57,6 @@ impl Writer {
         self.count += 1;
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.parts.is_empty() && self.count == 0
-    }
-
     pub(super) fn has_full_part(&self) -> bool {
         !self.parts.is_empty()
     }

@@ -7,35 +7,13 @@ use tidewater_model::{Mark, Rank, VertexId, Weights, Window};
 use super::MALFORMED;
 use super::columns::{Column, Parts, Reader};
 use super::reverse_edges::ReverseEdges;
-use crate::adjacency::Adjacency;
 use crate::clock::TimedWeight;
-use crate::marks::Marks;
-use crate::{EdgePair, Graph, IdIndex, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
+use crate::{EdgePair, Neighbour, Place, Slot, VertexRef};
 
-pub(crate) fn slot_count(first_part: &[u8]) -> Result<Slot, FormatError> {
+/// How many vertices and mirrors a base has, given its first part.
+pub fn slot_count(first_part: &[u8]) -> Result<Slot, FormatError> {
     let mut reader = Reader::new(Box::new(std::iter::once(Box::new(first_part) as _)));
     reader.take(Column::Other).and_then(|_rank| reader.take(Column::Other))
-}
-
-pub(crate) fn decode(parts: Parts<'_>) -> Result<Graph, FormatError> {
-    let (mut reader, vertices, marked) = BaseReader::open_boxed(parts)?;
-    let (rank, mut marks, mut outcome) = (reader.rank, Marks::default(), Ok(()));
-    marked.into_iter().for_each(|(slot, mark)| marks.set(slot, Some(mark)));
-    let adjacency = Adjacency::build(vertices.len() as Slot, |slot, list| {
-        if outcome.is_ok() {
-            outcome = reader.read_list(slot, list);
-        }
-    });
-    let mut activity_parts = outcome.and(reader.finish())?;
-
-    let owned = (0..).zip(&vertices).filter(|(_, vertex)| vertex.place.owner() == rank).map(|(slot, _)| slot);
-    let mut graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
-    if !are_distinct(&vertices, graph.index()) {
-        return Err(MALFORMED);
-    }
-    drop(vertices);
-    activity_parts.try_for_each(|part| crate::activities::decode_part(&mut graph, (*part).as_ref()))?;
-    Ok(graph)
 }
 
 /// A base whose vertices and marks have been read, with those. A vertex's number is its position among them.
@@ -57,11 +35,7 @@ impl<'parts> BaseReader<'parts> {
     pub fn open<Part: AsRef<[u8]> + 'parts>(
         parts: impl IntoIterator<Item = Part, IntoIter: 'parts>,
     ) -> Result<Opened<'parts>, FormatError> {
-        Self::open_boxed(Box::new(parts.into_iter().map(|part| Box::new(part) as _)))
-    }
-
-    fn open_boxed(parts: Parts<'parts>) -> Result<Opened<'parts>, FormatError> {
-        let mut reader = Reader::new(parts);
+        let mut reader = Reader::new(Box::new(parts.into_iter().map(|part| Box::new(part) as _)));
         let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
         let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
         let marks = read_marks(&mut reader, slot_count)?;
@@ -101,13 +75,6 @@ impl<'parts> BaseReader<'parts> {
     }
 }
 
-fn are_distinct(vertices: &[VertexRef], index: &IdIndex) -> bool {
-    vertices.chunks(PREFETCH_BATCH).zip((0..).step_by(PREFETCH_BATCH)).all(|(batch, first)| {
-        index.prefetch(batch.iter().map(|vertex| vertex.id), drop);
-        batch.iter().zip(first..).all(|(vertex, slot)| index.slot(vertex.id) == Some(slot))
-    })
-}
-
 fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
     let (low, high) = (reader.take(Column::IdsLow)?, reader.take(Column::IdsHigh)?);
     let place = Place::from_bits(reader.take(Column::Places)?.try_into().map_err(|_| MALFORMED)?);
@@ -116,7 +83,7 @@ fn read_vertex(reader: &mut Reader<'_>) -> Result<VertexRef, FormatError> {
 
 fn read_marks(reader: &mut Reader<'_>, slot_count: Slot) -> Result<Vec<(Slot, Mark)>, FormatError> {
     let mut marks = Vec::new();
-    for mark in Marks::KINDS {
+    for mark in super::MARKS {
         for _ in 0..reader.take(Column::Other)? {
             let slot = Some(reader.take(Column::Other)?).filter(|&slot| slot < slot_count).ok_or(MALFORMED)?;
             marks.push((slot, mark));

@@ -3,7 +3,6 @@
 use tidewater_model::{Mark, Rank};
 
 use super::columns::{Column, Writer};
-use crate::marks::Marks;
 use crate::{EdgePair, Slot, TimedWeight, VertexRef};
 
 /// Turns those into parts. A vertex's number is its position among the vertices.
@@ -32,7 +31,7 @@ impl BaseWriter {
 
     /// Writes all the marks.
     pub fn write_marks(&mut self, marked: &[(Slot, Mark)]) {
-        for mark in Marks::KINDS {
+        for mark in super::MARKS {
             let numbers = marked.iter().filter(|it| it.1 == mark);
             self.writer.put(Column::Other, numbers.clone().count() as u32);
             numbers.for_each(|&(number, _)| self.writer.put(Column::Other, number));
@@ -66,14 +65,6 @@ impl BaseWriter {
     /// The oldest full part. If `is_finished`, the last one follows those.
     pub fn take_part(&mut self, is_finished: bool) -> Option<Vec<u8>> {
         (is_finished || self.writer.has_full_part()).then(|| self.writer.take_part())?
-    }
-
-    pub(super) fn has_full_part(&self) -> bool {
-        self.writer.has_full_part()
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.writer.is_empty()
     }
 }
 

@@ -1,18 +1,22 @@
-//! Each kind of graph reads what the other has saved.
+//! A store is loaded from what a plain model of a graph has written, and saved again.
 
 use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use proptest::prelude::*;
-use tidewater_graph::{Graph, Partition};
+use tidewater_graph::base::{BaseWriter, append_activity};
 use tidewater_host::Lanes;
-use tidewater_model::format::FormatError;
-use tidewater_model::{CallRecord, Edge, GivenFields, Mark, VertexId, Window};
+use tidewater_model::format::{FormatError, append};
+use tidewater_model::{Edge, Mark, VertexId, Window};
 
 use super::*;
-use crate::{EdgePair, Journal, Lane, Place, Slot, Store, VertexRef};
+use crate::{
+    ActivityPatch, Clock, Counts, EdgePair, Entry, Journal, Lane, Place, Sign, Slot, Store, StoredActivity, VertexRef,
+};
 
-type Contents = BTreeMap<VertexId, (Option<Mark>, Vec<u8>, BTreeMap<VertexId, (Place, EdgePair)>)>;
+/// An owned vertex's mark, what is stored of its calls, and its ties.
+type Own = (Option<Mark>, Vec<u8>, BTreeMap<VertexId, (Place, EdgePair)>);
+type Contents = BTreeMap<VertexId, Own>;
 /// Two ends, a weight and a time.
 type Update = (u16, u16, u32, u32);
 
@@ -33,38 +37,103 @@ fn updates() -> impl Strategy<Value = Vec<Update>> {
     prop::collection::vec(update, 0..1_500)
 }
 
-fn apply(partition: &mut Partition, updates: &[Update], window: Option<Window>) {
-    for &(src, dst, weight, time) in updates {
-        let (src, dst) = (vertex(src), vertex(dst));
-        let call = Edge { src: src.id, dst: dst.id, weight, time };
-        match weight {
-            _ if src == dst => {
-                partition.set_mark(src, [None, Some(Mark::Flagged), Some(Mark::Cleared)][time as usize % 3])
+/// One worker's share, with the entries that have led to it since its last base.
+struct Model {
+    contents: Contents,
+    clock: Clock,
+    entries: Vec<u8>,
+}
+
+impl Model {
+    fn after(updates: &[Update], window: Option<Window>) -> Self {
+        let mut model = Self { contents: Contents::new(), clock: Clock { window, now: u32::MAX }, entries: Vec::new() };
+        model.apply(updates);
+        model
+    }
+
+    fn apply(&mut self, updates: &[Update]) {
+        for &(src, dst, weight, time) in updates {
+            let (src, dst, clock) = (vertex(src), vertex(dst), self.clock);
+            let call = Edge { src: src.id, dst: dst.id, weight, time };
+            if src == dst {
+                let mark = [None, Some(Mark::Flagged), Some(Mark::Cleared)][time as usize % 3];
+                self.edit(src, |own| {
+                    own.0 = mark;
+                    Entry::Mark(src, mark)
+                });
+            } else if weight == 0 {
+                self.edit_pair(src, dst, |edges| edges.made = Default::default());
+                self.edit_pair(dst, src, |edges| edges.received = 0);
+            } else if clock.counts(call) {
+                self.edit_pair(src, dst, |edges| edges.made = clock.add(edges.made, call));
+                self.edit_pair(dst, src, |edges| edges.received = edges.received.saturating_add(weight));
             }
-            0 => partition.remove_edge(src, dst),
-            _ => partition.add_calls(call, src.place, dst.place),
-        }
-        if weight == 1 && src != dst && src.place.owner() == RANK && window.is_some() {
-            let fields = GivenFields { duration: Some(95), ..GivenFields::default() }.resolve().unwrap();
-            assert!(partition.add_call_records(&[CallRecord::new(call, fields)]));
+            if weight == 1 && clock.window.is_some() {
+                self.edit(src, |own| {
+                    own.1 = vec![time as u8 | 1; time as usize % 300];
+                    Entry::Activity(src, ActivityPatch::whole(&own.1))
+                });
+            }
         }
     }
-    partition.commit();
-}
 
-fn partition(updates: &[Update], window: Option<Window>) -> Partition {
-    let mut partition = Partition::new(Graph::new(RANK), window);
-    let mut pending = partition.begin_advance(0..u32::MAX);
-    partition.continue_advance(&mut pending, usize::MAX, |_, _| {});
-    apply(&mut partition, updates, window);
-    partition
-}
+    fn edit(&mut self, vertex: VertexRef, edit: impl FnOnce(&mut Own) -> Entry) {
+        if vertex.place.owner() == RANK {
+            append(&mut self.entries, &edit(self.contents.entry(vertex.id).or_default()));
+            if self.contents[&vertex.id] == Own::default() {
+                self.contents.remove(&vertex.id);
+            }
+        }
+    }
 
-fn of_graph(graph: &Graph) -> Contents {
-    let vertices = graph.owned().map(|slot| graph.pack_vertex(slot));
-    let ties =
-        |ties: Vec<(VertexRef, EdgePair)>| ties.into_iter().map(|(it, edges)| (it.id, (it.place, edges))).collect();
-    vertices.map(|it| (it.vertex.id, (it.mark, it.activity, ties(it.neighbours)))).collect()
+    fn edit_pair(&mut self, vertex: VertexRef, other: VertexRef, edit: impl FnOnce(&mut EdgePair)) {
+        self.edit(vertex, |(_, _, ties)| {
+            let mut edges = ties.remove(&other.id).unwrap_or_default().1;
+            edit(&mut edges);
+            ties.extend((!edges.is_empty()).then_some((other.id, (other.place, edges))));
+            Entry::EdgePair(vertex, other, edges)
+        });
+    }
+
+    fn depart(&mut self, id: VertexId) {
+        let place = Place::new(2, false);
+        append(&mut self.entries, &Entry::Place(VertexRef { id, place }));
+        self.contents.remove(&id);
+        self.contents.values_mut().filter_map(|own| own.2.get_mut(&id)).for_each(|tie| tie.0 = place);
+    }
+
+    fn counts(&self) -> Counts {
+        let mut counts = Counts::default();
+        for (&id, (mark, stored, ties)) in &self.contents {
+            counts.count_mark(Sign::ADD, id, *mark);
+            counts.count_activity(Sign::ADD, id, StoredActivity::of(stored));
+            ties.iter().for_each(|(&other, &(_, edges))| counts.count_edges(Sign::ADD, id, other, edges, false));
+        }
+        counts
+    }
+
+    /// Its vertices are numbered in the order of their ids, which is not that of any lane.
+    fn base(&mut self, part_bytes: usize) -> Vec<Vec<u8>> {
+        self.entries.clear();
+        let mirrors = self.contents.values().flat_map(|own| own.2.iter().map(|(&id, tie)| (id, tie.0)));
+        let places = BTreeMap::from_iter(mirrors.chain(self.contents.keys().map(|&id| (id, Place::new(RANK, false)))));
+        let numbers: BTreeMap<VertexId, Slot> = places.keys().copied().zip(0..).collect();
+        let mut writer = BaseWriter::new(RANK, places.len(), part_bytes);
+        places.iter().for_each(|(&id, &place)| writer.write_vertex(VertexRef { id, place }));
+        writer.write_marks(&Vec::from_iter(self.contents.iter().filter_map(|(id, own)| Some((numbers[id], own.0?)))));
+        let mut activities = Vec::new();
+        for (&id, &number) in &numbers {
+            let (_, stored, ties) = self.contents.get(&id).cloned().unwrap_or_default();
+            let list = ties.iter().map(|(other, &(place, edges))| (numbers[other], place.owner() == RANK, edges));
+            writer.write_list(number, &Vec::from_iter(list));
+            (!stored.is_empty()).then(|| append_activity(&mut activities, id, &stored));
+        }
+        std::iter::from_fn(|| writer.take_part(true)).chain(Some(activities).filter(|it| !it.is_empty())).collect()
+    }
+
+    fn delta(&self, counts: &Counts) -> Vec<u8> {
+        [&self.entries[..], &Journal::closing_part(counts)].concat()
+    }
 }
 
 fn of_store(store: &Store) -> Contents {
@@ -102,21 +171,14 @@ proptest! {
         [lanes, other_lanes] in [1..6_usize, 1..6_usize],
         part_bytes in prop_oneof![0..500_usize, Just(1 << 20)],
     ) {
-        let mut partition = partition(&early, window);
-        let base = Vec::from_iter(Graph::clone(&partition).into_parts(part_bytes));
-        partition.journal().restart(usize::MAX);
-        apply(&mut partition, &late, window);
-        for slot in Vec::from_iter(partition.owned().step_by(7)) {
-            partition.set_place(slot, Place::new(2, false));
-            partition.depart(slot);
-        }
-        partition.commit();
-        let entries = partition.journal().restart(0).unwrap().concat();
-        let delta = [&entries[..], &Journal::closing_part(&partition.counts())].concat();
+        let mut model = Model::after(&early, window);
+        let base = model.base(part_bytes);
+        model.apply(&late);
+        Vec::from_iter(model.contents.keys().copied().step_by(7)).into_iter().for_each(|id| model.depart(id));
+        let delta = model.delta(&model.counts());
         let mut store = load(&base, &delta, lanes, window).unwrap();
-        prop_assert_eq!(of_store(&store), of_graph(&partition));
-        let unsealed = [&entries[..], &Journal::closing_part(&Default::default())].concat();
-        prop_assert!(partition.owned().count() == 0 || load(&base, &unsealed, lanes, window).is_err());
+        prop_assert_eq!(&of_store(&store), &model.contents);
+        prop_assert!(model.contents.is_empty() || load(&base, &model.delta(&Counts::default()), lanes, window).is_err());
 
         let (mut encoder, mut parts) = (BaseEncoder::new(&mut store, part_bytes), Vec::new());
         let mut slots = Vec::from_iter(store.lanes().iter().flat_map(Lane::slots));
@@ -127,9 +189,10 @@ proptest! {
             parts.extend(encoder.add(&asked.now_or_never().unwrap().finish()));
             store.release_copies();
         }
-        prop_assert_eq!(encoder.seal(), Some(partition.counts().seal()));
-        prop_assert_eq!(of_graph(&Graph::from_parts(&parts).unwrap().checked(RANK).unwrap()), of_graph(&partition));
-        prop_assert_eq!(of_store(&load(&parts, &[], other_lanes, window).unwrap()), of_graph(&partition));
+        prop_assert_eq!(encoder.seal(), Some(model.counts().seal()));
+        prop_assert_eq!(of_store(&load(&parts, &[], other_lanes, window).unwrap()), model.contents.clone());
+        parts.pop();
+        prop_assert!(load(&parts, &Journal::closing_part(&model.counts()), other_lanes, window).is_err());
     }
 
     #[test]
@@ -137,11 +200,10 @@ proptest! {
         [early, late] in [updates(), updates()],
         changes: [(bool, prop::sample::Index, u8); 16],
     ) {
-        let mut partition = partition(&early, None);
-        let base = Vec::from_iter(Graph::clone(&partition).into_parts(1 << 20));
-        partition.journal().restart(usize::MAX);
-        apply(&mut partition, &late, None);
-        let delta = [partition.journal().restart(0).unwrap().concat(), Journal::closing_part(&partition.counts())].concat();
+        let mut model = Model::after(&early, None);
+        let base = model.base(1 << 20);
+        model.apply(&late);
+        let delta = model.delta(&model.counts());
         for (is_in_base, at, byte) in changes {
             let (mut base, mut delta) = (base.clone(), delta.clone());
             *at.get_mut(if is_in_base { &mut base[0] } else { &mut delta }) = byte;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
 use tidewater_cluster::store::mark_key;
-use tidewater_compute::cores::Saveable;
+use tidewater_compute::cores::Base;
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
+use tidewater_compute::lanes::apply::Shard;
 use tidewater_graph::Journal;
 use tidewater_host::{Host, Task};
 use tidewater_protocol::epoch::Epoch;
@@ -50,7 +51,7 @@ impl Aggregate for SaveProgress {
 /// use tidewater_worker::checkpoint::{Barrier, Checkpointer, SaveProgress, Urgency};
 /// use tidewater_compute::exchange::Outbox;
 /// use tidewater_compute::exchange as peers;
-/// use tidewater_compute::shard::Shard;
+/// use tidewater_compute::lanes::apply::Shard;
 /// use tidewater_protocol::settings::Settings;
 ///
 /// let objects = peers::in_memory(2, Settings::default(), async |mut peers| {
@@ -59,6 +60,7 @@ impl Aggregate for SaveProgress {
 ///     loop {
 ///         let mut outbox = Outbox::default();
 ///         checkpointer.report(&mut shard, &mut outbox);
+///         shard.store().serve(usize::MAX);
 ///         if peers.exchange(outbox).await?.sum::<SaveProgress>().unsaved_bases == 0 {
 ///             return Ok(peers.host().store.list("checkpoints").await?);
 ///         }
@@ -108,12 +110,7 @@ impl Checkpointer {
     }
 
     /// Starts to save a shard that has been committed, and on the leader the sequencer's state.
-    pub fn save(
-        &mut self,
-        barrier: Barrier,
-        shard: &mut dyn Saveable,
-        sequencer: Option<impl Serialize + Send + 'static>,
-    ) {
+    pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
         self.note_saved();
         if self.delta.as_ref().is_some_and(|delta| self.saved.last() != Some(&delta.barrier())) {
             (self.saved, self.is_saved_based) = Default::default();
@@ -125,15 +122,15 @@ impl Checkpointer {
         journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
         let writer = || Writer::new(&self.host, &self.epoch, barrier);
         let base = self.base.as_ref().filter(|_| barrier.base.is_none());
-        self.delta = Some(Upload::of_delta(writer(), shard.rank(), journal, sequencer, base));
+        self.delta = Some(Upload::of_delta(writer(), shard.store().rank(), journal, sequencer, base));
         if barrier.base.is_some() {
-            let base = shard.base(self.epoch.settings.limits.base_part_bytes);
+            let base = Base::of(shard.store_mut(), self.epoch.settings.limits.base_part_bytes);
             self.base = Some(Upload::of_base(writer(), base, counts.seal()));
             self.delta_bytes_since_base = 0;
         }
     }
 
-    fn restart_journal(&self, shard: &mut dyn Saveable) -> Option<Vec<Vec<u8>>> {
+    fn restart_journal(&self, shard: &mut Shard) -> Option<Vec<Vec<u8>>> {
         // From the graph, since the last base may be from before an import, or not yet encoded.
         let counts = shard.counts();
         let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
@@ -143,7 +140,7 @@ impl Checkpointer {
 
     /// Goes on after a refill, with a graph that is this `share`. Its next delta has all since the last that was saved,
     /// so the worker can be refilled again before it has a new base.
-    pub(crate) fn resume(&mut self, share: Option<Share>, shard: &mut dyn Saveable) -> Result<(), EpochError> {
+    pub(crate) fn resume(&mut self, share: Option<Share>, shard: &mut Shard) -> Result<(), EpochError> {
         let Some(Share { chain, entries }) = share else { return Ok(()) };
         (self.saved, self.is_saved_based) = ([vec![chain.base], chain.deltas].concat(), true);
         self.restart_journal(shard);
@@ -181,7 +178,7 @@ impl Checkpointer {
     }
 
     /// Adds this worker's share of the [`SaveProgress`].
-    pub fn report(&self, shard: &mut dyn Saveable, outbox: &mut Outbox) {
+    pub fn report(&self, shard: &mut Shard, outbox: &mut Outbox) {
         // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that
         // the first barrier after placement has been built has a base.
         let base_bytes = self.base.as_ref().map_or(0, Upload::encoded_bytes);
@@ -225,9 +222,9 @@ impl Checkpointer {
 mod tests {
     use std::time::Duration;
 
+    use tidewater_compute::cores::Shape;
     use tidewater_compute::exchange::in_memory;
-    use tidewater_compute::shard::Shard;
-    use tidewater_compute::shard::fixtures::{cycle, insert};
+    use tidewater_compute::lanes::apply::fixtures::{cycle, insert};
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::settings::Settings;
 
@@ -267,11 +264,12 @@ mod tests {
         for is_corrupt in [false, true] {
             let outcome = in_memory(1, Settings::default(), async move |mut peers| {
                 let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+                shard.commit();
                 let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
-                let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_corrupt));
+                let (host, seal) = (peers.host(), shard.counts().seal() ^ u64::from(is_corrupt));
                 let writer = Writer::new(host, peers.epoch(), barrier);
-                checkpointer.base = Some(Upload::of_base(writer, shard.base(1 << 20), seal));
-                host.runtime.sleep(Duration::from_secs(60)).await;
+                checkpointer.base = Some(Upload::of_base(writer, Base::of(shard.store_mut(), 1 << 20), seal));
+                shard.store().serving(peers.host().runtime.sleep(Duration::from_secs(60))).await;
                 let first_part = tidewater_protocol::store::checkpoint_keys::key(
                     peers.epoch(),
                     1,
@@ -317,7 +315,7 @@ mod tests {
                     &mut shard,
                     None::<()>,
                 );
-                peers.host().runtime.sleep(Duration::from_secs(1)).await;
+                shard.store().serving(peers.host().runtime.sleep(Duration::from_secs(1))).await;
                 chains.push(checkpointer.chain().map(|chain| (chain.base, chain.deltas)));
             }
             Ok(chains)
@@ -333,7 +331,7 @@ mod tests {
                 shard.apply_changes(&mut peers, [insert(number, 100)]).await?;
                 shard.commit();
                 checkpointer.save(Barrier { number, base }, &mut shard, peers.is_leader().then(Sequencer::default));
-                peers.host().runtime.sleep(Duration::from_secs(1)).await;
+                shard.store().serving(peers.host().runtime.sleep(Duration::from_secs(1))).await;
             }
             let mut outbox = Outbox::default();
             checkpointer.report(&mut shard, &mut outbox);
@@ -345,11 +343,11 @@ mod tests {
                 &Loader::new(peers.host(), peers.memory()),
                 &checkpoint,
                 &peers,
-                &Default::default(),
+                &Shape::of(&peers),
                 drop,
             )
             .await?;
-            assert_eq!(Shard::new(&peers, graph.into_graph()).partition().counts(), shard.partition().counts());
+            assert_eq!(Shard::new(&peers, graph).counts(), shard.counts());
             Ok(())
         });
         outcome.unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_cluster::store::{Loss, read_again};
-use tidewater_compute::cores::{Loaded, Shape};
+use tidewater_compute::cores::Shape;
 use tidewater_host::{Address, Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
 use tidewater_protocol::control::Checkpoint;
@@ -62,7 +62,7 @@ impl<'a> Loader<'a> {
         rank: Rank,
         shape: &Shape,
         end_stage: impl FnMut(&'static str),
-    ) -> Result<Loaded, EpochError> {
+    ) -> Result<tidewater_lanes::Store, EpochError> {
         let chain = Chain { base: checkpoint.base, deltas: Vec::from_iter(checkpoint.base + 1..=checkpoint.head) };
         self.share(&checkpoint.epoch, rank, &Share { chain, entries: Vec::new() }, shape, end_stage).await
     }
@@ -75,7 +75,7 @@ impl<'a> Loader<'a> {
         Share { chain, entries }: &Share,
         shape: &Shape,
         mut end_stage: impl FnMut(&'static str),
-    ) -> Result<Loaded, EpochError> {
+    ) -> Result<tidewater_lanes::Store, EpochError> {
         let part = |number| key(epoch, chain.base, Kind::Base(rank, number));
         let parts = async {
             let first = self.fetch(part(0)).await?;

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_compute::cores::Shape;
+use tidewater_host::Lanes;
+use tidewater_lanes::Clock;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Activity, Change, MarkNote, Time, VertexId, Window};
+use tidewater_model::{Activity, Change, Edge, Mark, MarkNote, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::sources::Sources;
@@ -73,6 +75,7 @@ pub fn contents(
     let window = window.map(Window::new);
     let sequencer = objects.get(&checkpoint.sequencer_name()).ok_or(FormatError::Malformed(OBJECT.name))?;
     let now = read_sequencer(checkpoint, sequencer)?.stream_time();
+    let (shape, clock) = (Shape { lanes: Lanes::in_turn(1), window }, Clock { window, now });
     let read = |barrier, kind| {
         let name = name(barrier, kind);
         Compressed::of(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
@@ -80,24 +83,29 @@ pub fn contents(
     for rank in checkpoint.epoch.ranks() {
         let parts = read(checkpoint.base, Kind::Base(rank, 0))?.part_count()?;
         let base = (0..parts).map(|part| read(checkpoint.base, Kind::Base(rank, part))).collect::<Result<_, _>>()?;
-        let mut unpacking = Unpacking::of_base(base, &Shape::Paged, |_| Ok(()))?;
+        let mut unpacking = Unpacking::of_base(base, &shape, |_| Ok(()))?;
         for barrier in checkpoint.base + 1..=checkpoint.head {
             unpacking.replay(read(barrier, Kind::Delta(rank))?)?;
         }
-        let graph = unpacking.finish(rank)?.into_graph();
-        for slot in graph.owned() {
-            let calls = graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now));
-            calls.map(Change::Insert).map(Saved::Change).for_each(&mut visit);
-            if graph.is_flagged(slot) {
-                visit(Saved::Change(Change::Flag(graph.id(slot))));
-            } else if graph.is_cleared(slot) {
-                visit(Saved::Change(Change::Clear(graph.id(slot))));
+        let store = unpacking.finish(rank)?;
+        for slot in store.owned() {
+            let (lane, src) = (store.lane(slot), store.head(slot).id());
+            for tie in lane.ties(slot).iter() {
+                let dst = store.head(tie.other).id();
+                for (weight, time) in clock.calls(src, lane.edge_pair(slot, tie).made) {
+                    visit(Saved::Change(Change::Insert(Edge { src, dst, weight, time })));
+                }
             }
-            if let Some(note) = graph.mark_note(slot) {
-                visit(Saved::Note(graph.id(slot), note));
+            match lane.head(slot).mark() {
+                Some(Mark::Flagged) => visit(Saved::Change(Change::Flag(src))),
+                Some(Mark::Cleared) => visit(Saved::Change(Change::Clear(src))),
+                None => {}
             }
-            if let (bytes @ [_, ..], Some(window)) = (graph.activity_bytes(slot), window) {
-                visit(Saved::Activity(graph.id(slot), Activity::new(graph.id(slot), window, bytes)));
+            if let Some(note) = MarkNote::unpack(lane.stored(slot)) {
+                visit(Saved::Note(src, note));
+            }
+            if let (bytes @ [_, ..], Some(window)) = (MarkNote::split(lane.stored(slot)).1, window) {
+                visit(Saved::Activity(src, Activity::new(src, window, bytes)));
             }
         }
     }

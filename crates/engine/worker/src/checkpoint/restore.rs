@@ -1,9 +1,9 @@
 //! Sharing out a checkpoint among workers that need not be the ones that saved it.
 
-use tidewater_compute::cores::{Loaded, Shape};
+use tidewater_compute::cores::Shape;
 use tidewater_compute::exchange::Peers;
 use tidewater_compute::lanes::refill::Line;
-use tidewater_graph::VertexRef;
+use tidewater_lanes::{Store, VertexRef};
 use tidewater_model::Rank;
 use tidewater_model::hash::Map;
 use tidewater_placement::Strategy;
@@ -18,7 +18,7 @@ use crate::leader::Sequencer;
 /// What one worker reads from a checkpoint.
 pub(crate) struct Restored {
     /// The partition that it takes over whole.
-    pub graph: Loaded,
+    pub graph: Store,
     /// Those that it has read on behalf of others. Every worker has this if any partition is to be shared out.
     pub handover: Option<Handover>,
     /// Only meaningful on the leader.
@@ -54,17 +54,12 @@ impl Restored {
         let mut handover = Handover::default();
         for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
             let leftover = leftovers.binary_search(&position_of(old_rank));
-            // Compaction has put the slots of a paged graph in order, but lanes never number theirs anew.
-            let is_ordered = matches!(shape, Shape::Paged);
-            let shape = if is_rehashed || leftover.is_ok() { &Shape::Paged } else { shape };
             let mut loaded = loader.graph(checkpoint, old_rank, shape, &mut end_stage).await?;
             match leftover {
-                _ if is_rehashed => handover.add_by_homes(loaded.into_graph(), &homes),
+                _ if is_rehashed => handover.add_by_homes(loaded, &homes),
                 Ok(position) => {
                     let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
-                    let loaded = loaded.into_graph();
-                    let order = if is_ordered { loaded.owned().collect() } else { loaded.owned_by_closeness() };
-                    handover.add_in_pieces(loaded, order, line, reader_of, new_owner);
+                    handover.add_in_runs(loaded, line, reader_of, new_owner);
                 }
                 Err(_) => {
                     loaded.reassign(peers.rank(), new_owner);

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use tidewater_compute::cores::Saveable;
 use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use tidewater_compute::lanes::apply::Shard;
 use tidewater_graph::Journal;
 use tidewater_host::Task;
 use tidewater_model::Rank;
@@ -71,7 +71,7 @@ impl Tails {
     }
 
     /// Comes between the graph's commit and its barrier, at which the journal starts again.
-    pub(crate) fn cut(&mut self, peers: &Peers, graph: &mut dyn Saveable, barrier: Option<Barrier>) -> Cut {
+    pub(crate) fn cut(&mut self, peers: &Peers, graph: &mut Shard, barrier: Option<Barrier>) -> Cut {
         let (closing, journal) = (Journal::closing_part(&graph.counts()), graph.journal());
         let fits = journal.length().is_some_and(|length| length - self.cut_bytes <= peers.memory().tail_bytes_max());
         let entries = fits.then(|| journal.since(self.cut_bytes)).flatten().and_then(|mut entries| {
@@ -153,7 +153,7 @@ impl Tails {
     }
 
     /// Goes on after a repair, with a graph that is as the last settled superstep left it, and the journal that it has now.
-    pub(crate) fn resume(&mut self, graph: &mut dyn Saveable) {
+    pub(crate) fn resume(&mut self, graph: &mut Shard) {
         (self.holder, self.sent, self.received) = Default::default();
         self.cut_bytes = graph.journal().length().unwrap_or(0);
     }

@@ -6,8 +6,8 @@
 use std::io::Read;
 
 use bytes::Bytes;
-use tidewater_compute::cores::{Loaded, Replaying, Shape};
-use tidewater_graph::Graph;
+use tidewater_compute::cores::Shape;
+use tidewater_lanes::{Loading, Store};
 use tidewater_model::Rank;
 use tidewater_model::format::FormatError;
 use tidewater_protocol::error::EpochError;
@@ -55,7 +55,7 @@ impl Compressed {
 
 /// One worker's graph, as of the last delta that has been replayed.
 pub(super) struct Unpacking<EnsureRoom> {
-    graph: Replaying,
+    graph: Loading,
     ensure_room: EnsureRoom,
 }
 
@@ -64,7 +64,7 @@ impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     pub(super) fn of_base(parts: Vec<Compressed>, shape: &Shape, ensure_room: EnsureRoom) -> Result<Self, EpochError> {
         let parts = parts.into_iter().enumerate().map(|(number, part)| {
             let part = part.into_part()?;
-            let slots = if number == 0 { Graph::slot_count_in(&part)? } else { 0 };
+            let slots = if number == 0 { tidewater_graph::base::slot_count(&part)? } else { 0 };
             ensure_room(u64::from(slots) * LOADED_SLOT_BYTES).map(|()| part)
         });
         let graph = itertools::process_results(parts, |parts| shape.read(parts))??;
@@ -82,8 +82,8 @@ impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     }
 
     /// The graph, if the worker of this rank could have held it, and there is room to index it.
-    pub(super) fn finish(self, rank: Rank) -> Result<Loaded, EpochError> {
-        (self.ensure_room)(self.graph.slot_count() as u64 * LOADED_SLOT_BYTES)?;
+    pub(super) fn finish(self, rank: Rank) -> Result<Store, EpochError> {
+        (self.ensure_room)(self.graph.used_count() as u64 * LOADED_SLOT_BYTES)?;
         Ok(self.graph.finish(rank)?)
     }
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_compute::directory::{MarkNotes, address, send_call_record};
 use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
-use tidewater_compute::shard::{MarkNotes, address, send_call_record};
 use tidewater_host::{Host, LogError, LogName, RETRY_PAUSE};
 use tidewater_model::{CallRecord, Change, Position, Record, Update};
 use tidewater_protocol::control::{ControlState, Turns};

@@ -28,8 +28,6 @@ pub enum Placing {
     Asked { is_at_work: bool, has_moved: bool, took: Duration },
     /// It was not asked, for want of allowance, or because readers would notice the step.
     PutOff,
-    /// It was not asked, because the workers are compacting their slots.
-    Compaction,
 }
 
 #[derive(Debug)]
@@ -102,11 +100,6 @@ impl Pacing {
     pub(super) fn wants_superstep(&self, cap: Option<u64>, now: Duration) -> bool {
         matches!(self.last, Placing::Asked { is_at_work: true, .. } | Placing::PutOff)
             && self.load_allowance(cap, now) > 0
-    }
-
-    /// Compaction ends only in a superstep, but one after another would leave it no time.
-    pub(super) fn is_waiting(&self) -> bool {
-        matches!(self.last, Placing::Compaction)
     }
 
     /// Under an operator's cap, in bytes a second, allowance builds up between steps, for at most a second.

@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use tidewater_compute::directory::address;
 use tidewater_compute::exchange::SendBuffers;
-use tidewater_compute::shard::address;
 use tidewater_host::Host;
 use tidewater_model::{Change, Position, Record, SourceChange, Time};
 use tidewater_protocol::epoch::Epoch;

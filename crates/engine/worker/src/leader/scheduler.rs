@@ -122,8 +122,7 @@ impl Scheduler {
     pub(super) fn is_due_when_idle(&self, now: Duration) -> bool {
         self.checkpoints.is_due(self.declared.cutoff, now)
             || self.checkpoints.is_waiting()
-            || self.pacing.is_waiting()
-            || self.previous.as_ref().is_some_and(|previous| previous.is_memory_full || previous.is_copying_pieces)
+            || self.previous.as_ref().is_some_and(|previous| previous.is_memory_full)
     }
 
     /// Whether only a superstep without updates would take this replica past another's number. If that has a later

@@ -1,13 +1,14 @@
-//! A repair on the core of lanes: each lost share is loaded from the store and its tail, and nothing else is loaded.
+//! The loading in a repair: each lost share is loaded from the store and its tail, and nothing else is loaded.
 //!
 //! A stand-in loads the share of its rank. A share that no stand-in takes is loaded by the holder of its tail, who shares
 //! it out. Meanwhile the survivors undo what came after the stable superstep. `journal/refills.md` has the reasons.
 
 use itertools::Itertools;
-use tidewater_compute::cores::{CoreKind, Loaded, Shape};
+use tidewater_compute::cores::Shape;
 use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
 use tidewater_compute::lanes::refill::{Loss, Refill};
 use tidewater_host::Address;
+use tidewater_lanes::Store;
 use tidewater_model::Rank;
 use tidewater_protocol::error::EpochError;
 
@@ -69,13 +70,13 @@ impl Driver<'_> {
     ) -> Result<Refill, EpochError> {
         let Tasks { loss, inherited, orphans } = tasks;
         if !loss.has_lost(self.peers.rank()) {
-            self.core.as_lanes().expect(LANES).undo(self.peers)?;
+            self.core.undo(self.peers)?;
             timer.end("undo");
         } else if let Some((holder, share)) = inherited {
             let epoch = self.peers.epoch();
             let holder = Tails::are_cached(epoch).then(|| epoch.member(holder).address.clone());
             let graph = self.load(self.peers.rank(), &share, holder, timer).await?;
-            (self.core, self.tails) = (self.worker.cores.open(self.peers, graph)?, Tails::inheriting(share));
+            (self.core, self.tails) = (self.worker.cores.open(self.peers, graph), Tails::inheriting(share));
             timer.end("index");
             tracing::debug!(name: "shares that stand-ins loaded", "loaded the share of its rank");
         }
@@ -84,7 +85,7 @@ impl Driver<'_> {
 
         let mut stores = Vec::new();
         for (owner, share) in orphans {
-            stores.push(self.load(owner, &share, None, timer).await?.into_store());
+            stores.push(self.load(owner, &share, None, timer).await?);
             tracing::debug!(name: "shares that were shared out", owner, "loaded a share for the survivors");
         }
         let results = self.exchange_results(&loss.survivors, stable).await?;
@@ -92,7 +93,7 @@ impl Driver<'_> {
 
         let Self { worker, peers, core, publisher, .. } = self;
         let taking = publisher.take_over_aside(results, &*worker.host.runtime);
-        let computing = core.as_lanes().expect(LANES).refill(peers, &loss, stores, |phase| timer.end(phase));
+        let computing = core.refill(peers, &loss, stores, |phase| timer.end(phase));
         let ((), refill) = futures::future::try_join(taking, computing).await.map_err(|error| match error {
             // A new epoch needs less, since it loads no share beside another.
             EpochError::OutOfMemory { .. } => EpochError::CannotRepair("a worker has no room for a refill"),
@@ -116,10 +117,9 @@ impl Driver<'_> {
         share: &Share,
         holder: Option<Address>,
         timer: &mut PhaseTimer,
-    ) -> Result<Loaded, EpochError> {
+    ) -> Result<Store, EpochError> {
         let Self { peers, core, .. } = self;
-        let (loader, shape) =
-            (Loader::new(peers.host(), peers.memory()).asking(holder), Shape::of(CoreKind::Lanes, peers));
+        let (loader, shape) = (Loader::new(peers.host(), peers.memory()).asking(holder), Shape::of(peers));
         let loading = loader.share(peers.epoch(), owner, share, &shape, |stage| timer.end(stage));
         let loaded = core.serving(loading).await.map_err(|error| {
             tracing::info!(owner, "could not load a lost worker's share: {error}");
@@ -129,5 +129,3 @@ impl Driver<'_> {
         Ok(loaded)
     }
 }
-
-const LANES: &str = "only a core of lanes is refilled";

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidewater_compute::exchange::{Channel, Inbox, Outbox};
+use tidewater_compute::lanes::refill::Refill;
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::publish::Published;
 use tidewater_model::Rank;
@@ -20,12 +21,12 @@ use tidewater_protocol::results::{Proof, Summary, Traffic};
 use super::Driver;
 use super::terms::BytesSent;
 use crate::checkpoint::Checkpointer;
-use crate::kept_graph::{Kept, KeptGraph, Point};
+use crate::kept_graph::{KeptGraph, Point};
 use crate::leader::Leader;
 use crate::timing::PhaseTimer;
 use crate::waves::Waves;
 
-const UNRECORDED: EpochError = EpochError::CannotRepair("it was in a full run, or kept no pieces");
+const UNRECORDED: EpochError = EpochError::CannotRepair("no survivor has staged a superstep");
 
 /// A superstep that this worker has staged.
 #[derive(Clone)]
@@ -61,11 +62,7 @@ impl Staged {
 /// An epoch may end at any await, or by a program's panic, and the next may have a use for the graph.
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
-        let graph = match self.core.as_paged() {
-            _ if self.settled.is_none() => None,
-            Some(core) => Some(Kept::Paged(Box::new(core.take_shard(self.peers)))),
-            None => self.core.as_lanes().map(|core| Kept::Lanes(Box::new(core.take_shard(self.peers)))),
-        };
+        let graph = self.settled.is_some().then(|| self.core.take_shard(self.peers));
         *self.worker.kept_graph.lock() = self
             .settled
             .as_ref()
@@ -83,37 +80,16 @@ impl Drop for Driver<'_> {
 
 impl Driver<'_> {
     /// Notes that every worker has staged the superstep that this one has, so that it will never be undone.
-    pub(super) fn settle(&mut self) -> Result<(), EpochError> {
-        let Some(staged) = self.staged.take() else { return Ok(()) };
-        let summary = &staged.results.summary;
-        let Some(core) = self.core.as_paged() else {
-            self.core.as_lanes().into_iter().for_each(|core| core.settle(self.peers));
-            self.tails.settle(self.peers);
-            self.settled = Some(staged);
-            return Ok(());
-        };
-        core.complete(self.peers, summary.stamp.superstep)?;
-        if summary.protected_workers > 0 || summary.is_copying_pieces {
-            core.settle(self.peers, self.worker.config.piece_inspector.is_some());
-            self.settled = Some(staged);
-        } else {
-            self.stop_recording();
-        }
-        Ok(())
-    }
-
-    /// On the core `paged`, no repair is possible from now until the next superstep is settled. Lanes can undo a full run.
-    pub(super) fn stop_recording(&mut self) {
-        if let Some(core) = self.core.as_paged() {
-            core.stop_recording();
-            self.settled = None;
-            self.worker.status.note_unprotected();
-        }
+    pub(super) fn settle(&mut self) {
+        let Some(staged) = self.staged.take() else { return };
+        self.core.settle(self.peers);
+        self.tails.settle(self.peers);
+        self.settled = Some(staged);
     }
 
     /// Whether this worker could go on if another took the place of a silent one.
-    pub(super) fn can_be_refilled(&mut self) -> bool {
-        self.core.as_lanes().is_some() && self.settled.is_some() && self.peers.epoch().can_refill()
+    pub(super) fn can_be_refilled(&self) -> bool {
+        self.settled.is_some() && self.peers.epoch().can_refill()
     }
 
     /// Tells the coordinators why it cannot go on, and keeps its graph until they order a repair or a new epoch.
@@ -139,11 +115,7 @@ impl Driver<'_> {
         self.enter_term(epoch);
 
         let survivors = self.agree_on_stable().await?;
-        let (stable, tasks) = match &self.settled {
-            _ if self.core.as_lanes().is_some() => self.assign_shares(&survivors).await.map(|it| (it.0, Some(it.1)))?,
-            Some(settled) if survivors.len() == epoch.members.len() => (Stable::of(settled), None),
-            _ => return Err(UNRECORDED),
-        };
+        let (stable, tasks) = self.assign_shares(&survivors).await?;
         self.settled.iter().for_each(|settled| self.publisher.go_back_to(&settled.results));
         self.tell_parts_of_term();
         timer.end("agree");
@@ -155,19 +127,7 @@ impl Driver<'_> {
             self.leader = Some(Leader::new(self.peers, control, sequencer, edges, &self.worker.leader_requests));
             timer.end("sequencer");
         }
-        let (checksums, adopted) = match tasks {
-            Some(tasks) => self.refill(tasks, &stable, &mut timer).await.map(|it| (it.checksums, it.adopted.len()))?,
-            None => {
-                let core = self.core.as_paged().ok_or(UNRECORDED)?;
-                let adopted = core.adopt(self.peers, &stable.epoch, stable.summary.stamp.superstep).await?;
-                timer.end("adopt");
-                // After the adoption, so that a fallback names a missing piece if there is one too.
-                let results = self.exchange_results(&survivors, &stable).await?;
-                self.publisher.take_over(&results)?;
-                timer.end("results");
-                adopted
-            }
-        };
+        let Refill { checksums, adopted, .. } = self.refill(tasks, &stable, &mut timer).await?;
         let Stable { epoch: before, summary, log_checksum } = &stable;
         if [checksums.edges(), checksums.activities()] != [summary.edge_checksum, summary.activity_checksum] {
             return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
@@ -176,7 +136,7 @@ impl Driver<'_> {
             self.core.serving(leader.resume(summary, before.term.number, *log_checksum)).await?;
             timer.end("log");
         }
-        timer.log_repair(epoch, summary.stamp.superstep, adopted);
+        timer.log_repair(epoch, summary.stamp.superstep, adopted.len());
         Ok(())
     }
 
@@ -191,14 +151,13 @@ impl Driver<'_> {
         let agreed = all.iter().filter_map(|(_, [staged, settled])| staged.or(*settled)).min().ok_or(UNRECORDED)?;
 
         if own[0] == Some(agreed) {
-            self.settle()?;
+            self.settle();
         } else if own[1] == Some(agreed) {
+            // The core undoes later, while the lost shares are being loaded.
             self.staged = None;
-            // Lanes undo later, while the lost shares are being loaded.
-            self.core.as_paged().into_iter().try_for_each(|core| core.undo(self.peers))?;
         } else {
             (self.staged, self.settled, self.tails) = Default::default();
-            (self.core, self.saved_sequencer) = (self.worker.cores.empty(self.peers)?, Default::default());
+            (self.core, self.saved_sequencer) = (self.worker.cores.empty(self.peers), Default::default());
         }
         Ok(all.iter().filter(|(_, proofs)| proofs.contains(&Some(agreed))).map(|&(rank, _)| rank).sorted().collect())
     }

@@ -50,9 +50,9 @@ impl Driver<'_> {
 
     /// Exchanges are among this term's workers from now on.
     pub(super) fn enter_term(&mut self, epoch: &Arc<Epoch>) {
-        ensure_parity(settings_crc(self.peers, &mut *self.core) == self.settings_crc);
+        ensure_parity(settings_crc(self.peers, &mut self.core) == self.settings_crc);
         self.peers.begin_term(epoch);
-        self.settings_crc = settings_crc(self.peers, &mut *self.core);
+        self.settings_crc = settings_crc(self.peers, &mut self.core);
     }
 
     /// Tells the parts that have nothing to hand over.

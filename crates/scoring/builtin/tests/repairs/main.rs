@@ -1,6 +1,6 @@
-//! Workers die at every hop, the survivors undo and adopt, and every later superstep equals that of one unharmed worker.
+//! Workers die at every hop, the survivors undo and share out what was lost, and every later superstep equals that of one unharmed worker.
 //!
-//! Each undo is also held against a digest of the settled state.
+//! Each undo is also held against a digest of the settled graph.
 #![cfg(test)]
 
 mod calls;
@@ -8,8 +8,8 @@ mod network;
 mod run;
 mod worker;
 
-use tidewater_compute::exchange::in_memory;
-use tidewater_graph::CannotUndo;
+use tidewater_compute::exchange::{Peers, in_memory};
+use tidewater_lanes::CannotUndo;
 use tidewater_model::Rank;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::route::Route;
@@ -21,10 +21,8 @@ use self::run::Run;
 use self::worker::Worker;
 
 const WORKERS: usize = 5;
-/// Between them they have both layouts of values, margins, totals, tallies, groups, activities, handsets and common neighbours.
+/// Between them they have margins, totals, tallies, groups, activities, handsets and common neighbours.
 const PROGRAMS: [&str; 7] = ["suspicion", "fraud", "degrees", "activity", "recent", "pagerank:2", "cdlp:2"];
-/// A death that lets all the work finish.
-const AT_THE_END: Death = Death { hops: u64::MAX, frames: 0 };
 
 /// A run that is harmed, beside one that is not.
 struct Scene {
@@ -36,20 +34,20 @@ impl Scene {
     /// It begins once calls are leaving the window.
     fn new(workers: usize, settings: Settings, seed: u64) -> Self {
         let mut scene = Self { unharmed: Run::new(1, settings.clone(), seed), run: Run::new(workers, settings, seed) };
-        (0..16).for_each(|_| scene.complete(false));
+        (0..16).for_each(|_| scene.complete());
         scene
     }
 
-    fn complete(&mut self, may_begin_compaction: bool) {
-        assert_eq!(self.run.complete(may_begin_compaction), self.unharmed.complete(false));
+    fn complete(&mut self) {
+        assert_eq!(self.run.complete(), self.unharmed.complete());
     }
 
     /// Repairs a loss, and then brings the lost ranks back.
     fn recover(&mut self, lost: &[Rank]) {
         self.run.repair(lost);
-        self.complete(false);
+        self.complete();
         self.run.refill();
-        self.complete(false);
+        self.complete();
     }
 }
 
@@ -110,7 +108,7 @@ fn a_term_ends_at_every_hop_with_nobody_lost() {
             had_finished
         };
         assert!((0..).find(is_beyond) >= Some(16));
-        scene.complete(false);
+        scene.complete();
     }
 }
 
@@ -120,7 +118,7 @@ fn one_leader_after_another_is_lost() {
     for leader in 0..WORKERS - 1 {
         assert!(!scene.run.interrupt(&[(leader, Death { hops: 4 * leader as u64, frames: 0 })]));
         scene.run.repair(&[leader]);
-        scene.complete(false);
+        scene.complete();
     }
 }
 
@@ -165,7 +163,7 @@ fn a_worker_is_lost_at_every_hop_after_another_has_joined() {
     let mut scene = Scene::new(WORKERS, settings(), 8);
     at_every_hop(|rank, death| {
         scene.run.repair(&[1]);
-        scene.complete(false);
+        scene.complete();
         scene.run.refill();
         let had_finished = scene.run.interrupt(&[(rank, death)]);
         scene.recover(&[rank]);
@@ -175,46 +173,20 @@ fn a_worker_is_lost_at_every_hop_after_another_has_joined() {
 }
 
 #[test]
-fn a_worker_is_lost_in_every_superstep_of_a_compaction() {
-    let mut scene = Scene::new(WORKERS, settings(), 9);
-    let mut losses_after_adopting = 0;
-    for supersteps in 0..10 {
-        for death in [Death { hops: supersteps, frames: 2 }, AT_THE_END] {
-            let begins = |_: &u32| {
-                scene.complete(true);
-                scene.run.is_compacting()
-            };
-            assert!((0..30).find(begins).is_some());
-            let mut copies = scene.run.coverage.get_mut().adopted_copies;
-            for _ in 0..supersteps {
-                copies = scene.run.coverage.get_mut().adopted_copies;
-                scene.complete(false);
-            }
-            losses_after_adopting += usize::from(scene.run.coverage.get_mut().adopted_copies > copies);
-            let rank = after(supersteps as Rank);
-            scene.run.interrupt(&[(rank, death)]);
-            scene.recover(&[rank]);
-        }
-    }
-    assert!(losses_after_adopting >= 6, "{losses_after_adopting}");
-}
-
-#[test]
 fn what_cannot_be_undone_is_refused_with_its_reason() {
-    let refusal = |program: &str, prepare: fn(&mut Worker)| {
+    let refusal = |program: &str, prepare: fn(&mut Worker, &Peers)| {
         let settings = Settings { programs: vec![program.into()], ..settings() };
         let outcome = in_memory(1, settings, async |mut peers| {
             let mut worker = Worker::empty(&peers)?;
-            prepare(&mut worker);
+            prepare(&mut worker, &peers);
             worker.superstep(&mut peers, 0, 0).await?;
             Ok(worker.shard.undo().and(worker.programs.undo()).err())
         });
         outcome.unwrap()[0]
     };
-    assert_eq!(refusal("fraud", |_| {}), None);
-    assert_eq!(refusal("wcc", |_| {}), Some(CannotUndo::Program));
-    assert_eq!(refusal("lcc", |_| {}), Some(CannotUndo::Program));
-    assert_eq!(refusal("fraud", |worker| worker.shard.regard_all_as_created()), Some(CannotUndo::FullRun));
-    assert_eq!(refusal("fraud", |worker| worker.shard.stop_recording()), Some(CannotUndo::NotRecording));
-    assert_eq!(refusal("fraud", |worker| worker.programs.stop_recording()), Some(CannotUndo::NotRecording));
+    assert_eq!(refusal("fraud", Worker::settle), None);
+    assert_eq!(refusal("wcc", Worker::settle), Some(CannotUndo::Program));
+    assert_eq!(refusal("lcc", Worker::settle), Some(CannotUndo::Program));
+    assert_eq!(refusal("fraud", |worker, _| worker.shard.settle()), Some(CannotUndo::NotRecording));
+    assert_eq!(refusal("fraud", |worker, it| worker.programs.settle(it.memory())), Some(CannotUndo::NotRecording));
 }

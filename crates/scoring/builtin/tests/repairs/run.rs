@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidewater_compute::exchange::{Peers, in_memory};
-use tidewater_compute::repair;
-use tidewater_compute::shard::CompactionVotes;
-use tidewater_graph::{Graph, Slot};
-use tidewater_host::{Host, MemoryCluster};
+use tidewater_compute::lanes::refill::Loss;
+use tidewater_host::{Host, Lanes, MemoryCluster};
+use tidewater_lanes::Slot;
 use tidewater_model::{Rank, Superstep};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -18,7 +17,7 @@ use tidewater_protocol::settings::Settings;
 
 use crate::calls::HUB;
 use crate::network::{Death, Link};
-use crate::worker::{Worker, piece_of, term_without};
+use crate::worker::{Base, Worker, term_without};
 
 /// Shorter than the pause before a probe. Time passes only once every worker is waiting.
 const STALL: Duration = Duration::from_millis(100);
@@ -27,8 +26,8 @@ struct Node {
     link: Arc<Link>,
     peers: Peers,
     worker: Worker,
-    /// The graph as it was last settled, which is what its pieces have.
-    settled: Graph,
+    /// The graph as it was last settled, which is what its base and its tail have. One that has just joined has none.
+    settled: Option<Base>,
 }
 
 /// What a run has been through, so that a test can tell that its scene was set.
@@ -38,7 +37,6 @@ pub struct Coverage {
     pub uneven_stops: usize,
     pub adopted_hubs: usize,
     pub adopted_by_empty_workers: usize,
-    pub adopted_copies: usize,
 }
 
 pub struct Run {
@@ -51,7 +49,7 @@ pub struct Run {
     superstep: Superstep,
     nodes: BTreeMap<Rank, Node>,
     /// The settled graphs of the workers that have been lost since.
-    lost: Vec<Graph>,
+    lost: BTreeMap<Rank, Base>,
     /// Whether a planned term has yet to make its first exchange.
     is_handing_over: bool,
     pub coverage: RefCell<Coverage>,
@@ -69,7 +67,7 @@ impl Run {
             term,
             superstep: 0,
             nodes: BTreeMap::new(),
-            lost: Vec::new(),
+            lost: BTreeMap::new(),
             is_handing_over: false,
             coverage: RefCell::default(),
         };
@@ -77,22 +75,13 @@ impl Run {
         run
     }
 
-    pub fn is_compacting(&self) -> bool {
-        self.nodes.values().any(|node| node.worker.shard.is_compacting())
-    }
-
     /// Runs the next superstep and settles it. Returns sums that do not depend on placement.
-    pub fn complete(&mut self, may_begin_compaction: bool) -> [u64; 5] {
+    pub fn complete(&mut self) -> [u64; 5] {
         let work = self.next_work();
-        let coverage = &self.coverage;
         let shares = self.cluster.block_on(try_join_all(self.nodes.values_mut().map(async |node| {
-            let votes = work(node).await?;
+            work(node).await?;
             node.worker.settle(&node.peers);
-            if may_begin_compaction || node.worker.shard.is_compacting() {
-                let is_adopted = node.worker.compact(votes).await?;
-                coverage.borrow_mut().adopted_copies += usize::from(is_adopted);
-            }
-            node.settled = Graph::clone(node.worker.shard.partition());
+            node.settled = Some(node.worker.save());
             Ok::<_, EpochError>(node.worker.shares())
         })));
         self.superstep += 1;
@@ -102,10 +91,10 @@ impl Run {
         std::array::from_fn(|index| shares.iter().map(|share| share[index]).fold(0, u64::wrapping_add))
     }
 
-    /// Runs the next superstep until these deaths stall it, and has everyone undo it. Returns whether all had finished.
+    /// Runs the next superstep until these deaths stall it. A repair must follow. Returns whether all had finished.
     pub fn interrupt(&mut self, deaths: &[(Rank, Death)]) -> bool {
         let work = self.next_work();
-        self.stall(deaths, async |node| work(node).await.map(drop))
+        self.stall(deaths, work)
     }
 
     /// Begins a term without some workers, and repairs their loss.
@@ -113,10 +102,10 @@ impl Run {
         let adopt = self.next_repair(lost);
         let coverage = &self.coverage;
         let repairs = self.nodes.values_mut().map(async |node| {
-            let was_empty = node.settled.index().slot_count() == 0;
+            let was_empty = node.settled.is_none();
             let adopted = adopt(node).await?;
-            let partition = node.worker.shard.partition();
-            let hub = partition.index().slot(HUB).filter(|&slot| partition.place(slot).is_hub());
+            let store = node.worker.shard.store();
+            let hub = store.find(HUB).filter(|&slot| store.head(slot).place().is_hub());
             let mut coverage = coverage.borrow_mut();
             coverage.adopted_hubs += usize::from(hub.is_some_and(|hub| adopted.contains(&hub)));
             coverage.adopted_by_empty_workers += usize::from(was_empty && !adopted.is_empty());
@@ -125,7 +114,7 @@ impl Run {
         self.cluster.block_on(try_join_all(repairs)).unwrap();
     }
 
-    /// The same until another death stalls the repair, which everyone then undoes. Returns whether all had finished.
+    /// The same until another death stalls the repair. Returns whether all had finished.
     pub fn interrupt_repair(&mut self, lost: &[Rank], death: (Rank, Death)) -> bool {
         let adopt = self.next_repair(lost);
         self.stall(&[death], async |node| adopt(node).await.map(drop))
@@ -144,8 +133,9 @@ impl Run {
         let link = Arc::new(Link::new(Arc::clone(&host.network)));
         self.cluster.serve(self.first.member(rank).address.clone(), link.clone());
         let peers = Peers::new(&Host { network: link.clone(), ..host }, &self.term, rank, &link.mailbox);
+        let peers = peers.with_lanes(Lanes::shuffled(1 + (self.seed as usize + rank) % 3, self.seed));
         let worker = Worker::empty(&peers).unwrap();
-        self.nodes.insert(rank, Node { link, peers, worker, settled: Graph::new(rank) });
+        self.nodes.insert(rank, Node { link, peers, worker, settled: None });
     }
 
     fn begin_term(&mut self, vacant: &[Rank]) {
@@ -154,29 +144,26 @@ impl Run {
     }
 
     /// All that a worker does between two settlings.
-    fn next_work(&mut self) -> impl AsyncFn(&mut Node) -> Result<CompactionVotes, EpochError> + use<> {
+    fn next_work(&mut self) -> impl AsyncFn(&mut Node) -> Result<(), EpochError> + use<> {
         let is_handing_over = std::mem::take(&mut self.is_handing_over);
         let Self { seed, superstep, .. } = *self;
         async move |Node { peers, worker, .. }| {
             if is_handing_over {
                 worker.hand_over(peers).await?;
             }
-            if !worker.shard.is_compacting() {
-                worker.migrate(peers).await?;
-            }
-            Ok(worker.superstep(peers, seed, superstep).await?.sum())
+            worker.migrate(peers).await?;
+            worker.superstep(peers, seed, superstep).await
         }
     }
 
     fn next_repair(&mut self, lost: &[Rank]) -> impl AsyncFn(&mut Node) -> Result<Vec<Slot>, EpochError> + use<> {
-        self.lost.extend(lost.iter().filter_map(|rank| Some(self.nodes.remove(rank)?.settled)));
+        self.lost.extend(lost.iter().filter_map(|rank| Some((*rank, self.nodes.remove(rank)?.settled?))));
         self.begin_term(&Vec::from_iter(self.first.ranks().filter(|rank| !self.nodes.contains_key(rank))));
-        let graphs = self.lost.clone();
-        let before = Arc::clone(&self.settled_term);
-        async move |Node { peers, worker, .. }| {
-            let pieces = Vec::from_iter(graphs.iter().map(|graph| piece_of(graph, peers))).into_iter();
-            Ok(repair::adopt(peers, &before, pieces, &mut worker.shard, &mut worker.programs).await?.adopted)
-        }
+        let survivors = Vec::from_iter(self.nodes.iter().filter(|it| it.1.settled.is_some()).map(|it| *it.0));
+        let orphans = self.lost.keys().map(|&rank| (rank, survivors[rank % survivors.len()])).collect();
+        let loss = Loss { before: Arc::clone(&self.settled_term), survivors, orphans };
+        let bases = Vec::from_iter(self.lost.values().cloned());
+        async move |Node { peers, worker, .. }| worker.repair(peers, &loss, &bases).await
     }
 
     fn stall(&mut self, deaths: &[(Rank, Death)], work: impl AsyncFn(&mut Node) -> Result<(), EpochError>) -> bool {
@@ -188,10 +175,7 @@ impl Run {
         let survivors = self.nodes.iter().filter(|(rank, _)| deaths.iter().all(|death| death.0 != **rank));
         let hops = BTreeSet::from_iter(survivors.map(|(_, node)| node.link.last_hop()));
         self.coverage.get_mut().uneven_stops += usize::from(hops.len() > 1);
-        for node in self.nodes.values_mut() {
-            node.link.fail_at(None);
-            node.worker.undo(self.term.term.number << 16).unwrap();
-        }
+        self.nodes.values().for_each(|node| node.link.fail_at(None));
         finished.iter().all(Option::is_some)
     }
 }

@@ -2,42 +2,49 @@
 
 use std::sync::Arc;
 
-use tidewater_compute::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use futures::FutureExt;
+use tidewater_compute::cores::Shape;
+use tidewater_compute::directory::{Checksums, address, send_call_record};
+use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::lanes::apply::Shard;
+use tidewater_compute::lanes::refill::{Loss, refill};
+use tidewater_compute::lanes::rounds::Programs;
 use tidewater_compute::migrate::Migrator;
-use tidewater_compute::protect::ForeignPiece;
-use tidewater_compute::rounds::{Programs, StateDigest};
-use tidewater_compute::shard::{Checksums, CompactionVotes, Shard, address, send_call_record};
-use tidewater_graph::pieces::Piece;
-use tidewater_graph::{Graph, Partition};
+use tidewater_lanes::{BaseEncoder, Counts, Slot, Store};
 use tidewater_model::hash::{checksum, mix_all};
-use tidewater_model::{Rank, Superstep, Window};
-use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
+use tidewater_model::{Rank, Superstep};
+use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, Request};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::homes::{BUCKETS, BucketRun, Holders};
 
 use crate::calls;
 
+/// A share as a checkpoint has it.
+pub type Base = Vec<Vec<u8>>;
+
 pub struct Worker {
     pub shard: Shard,
     pub programs: Programs,
     migrator: Migrator,
-    settled_digest: (u64, StateDigest),
+    settled_digest: (Counts, u64),
     /// A sum over the rows that the last superstep published.
     rows_digest: u64,
 }
 
+fn start(peers: &Peers) -> Result<Programs, EpochError> {
+    Ok(Programs::new(&tidewater_builtin::catalog(), &peers.epoch().settings.programs, peers)?)
+}
+
 impl Worker {
     pub fn empty(peers: &Peers) -> Result<Self, EpochError> {
-        let mut worker = Self {
+        Ok(Self {
             shard: Shard::empty(peers),
-            programs: Programs::new(&tidewater_builtin::catalog(), &peers.epoch().settings.programs, peers.homes())?,
+            programs: start(peers)?,
             migrator: Migrator::new(Box::new(AtRandom(0))),
             settled_digest: Default::default(),
             rows_digest: 0,
-        };
-        worker.settle(peers);
-        Ok(worker)
+        })
     }
 
     /// The first exchange of a planned term.
@@ -56,14 +63,16 @@ impl Worker {
         self.migrator.step(peers, &mut self.shard, &mut self.programs, step).await.map(drop)
     }
 
-    /// Applies, computes and commits. Returns the inbox of the commit's exchange.
-    pub async fn superstep(&mut self, peers: &mut Peers, seed: u64, number: Superstep) -> Result<Inbox, EpochError> {
+    /// Applies, computes and commits.
+    pub async fn superstep(&mut self, peers: &mut Peers, seed: u64, number: Superstep) -> Result<(), EpochError> {
         let homes = peers.homes();
         let mut updates = SendBuffers::default();
         let mut records = SendBuffers::default();
         for change in if peers.is_leader() { calls::changes(seed, number) } else { Vec::new() } {
             address(change, &mut updates, &homes);
-            calls::record_of(&change).into_iter().for_each(|it| send_call_record(it, homes.of(it.src), &mut records));
+            // Without a window, gateways refuse fields.
+            let record = peers.epoch().settings.window.and(calls::record_of(&change));
+            record.into_iter().for_each(|it| send_call_record(it, homes.of(it.src), &mut records));
         }
         let mut outbox = Outbox::of(Channel::Updates, updates);
         outbox.post(Channel::CallRecords, records);
@@ -82,12 +91,8 @@ impl Worker {
 
         self.shard.commit();
         let mut outbox = Outbox::default();
-        self.shard.report(false, &mut outbox);
-        if !self.programs.continue_compaction(self.shard.partition(), &peers.epoch().settings.limits) {
-            outbox.add(CompactionVotes::FOLLOWING);
-        }
-        let inbox = peers.exchange(outbox).await?;
-        inbox.sum::<Checksums>().verify().map(|()| inbox)
+        self.shard.report(&mut outbox);
+        peers.exchange(outbox).await?.sum::<Checksums>().verify()
     }
 
     pub fn settle(&mut self, peers: &Peers) {
@@ -97,42 +102,62 @@ impl Worker {
         self.settled_digest = self.digest();
     }
 
-    /// Returns whether a compacted copy was adopted.
-    pub async fn compact(&mut self, votes: CompactionVotes) -> Result<bool, EpochError> {
-        let Some(renumbering) = self.shard.compact(votes).await? else { return Ok(false) };
-        self.programs.compact(renumbering, self.shard.partition());
-        self.settled_digest = self.digest();
-        Ok(true)
+    pub fn save(&mut self) -> Base {
+        let store = self.shard.store_mut();
+        let (mut encoder, mut parts) = (BaseEncoder::new(store, 1 << 20), Vec::new());
+        while let Some(asked) = encoder.request().map(|request| encoder.snapshot().ask(request)) {
+            store.serve(usize::MAX);
+            parts.extend(encoder.add(&asked.now_or_never().unwrap().finish()));
+        }
+        drop(encoder);
+        store.release_copies();
+        parts
     }
 
-    pub fn undo(&mut self, policy_seed: u64) -> Result<(), EpochError> {
-        self.shard.undo()?;
-        self.programs.undo()?;
-        self.migrator.undo(Box::new(AtRandom(policy_seed)));
-        assert_eq!(self.digest(), self.settled_digest, "undoing gives the settled state");
-        assert_eq!(self.shard.partition().scrub(0, u64::MAX), Some(0), "the seals follow");
-        Ok(())
+    /// Goes back to the settled superstep, or to nothing if it has none, and shares out the lost shares that it holds.
+    /// Returns the vertices that have come here.
+    pub async fn repair(&mut self, peers: &mut Peers, loss: &Loss, lost: &[Base]) -> Result<Vec<Slot>, EpochError> {
+        if loss.has_lost(peers.rank()) {
+            *self = Self { programs: Programs::default(), ..Self::empty(peers)? };
+        } else {
+            assert!(self.shard.undo()?, "what programs keep in the graph comes back too");
+            self.programs.undo()?;
+            assert_eq!(self.digest(), self.settled_digest, "undoing gives the settled state");
+            assert!(self.shard.store_mut().lanes_mut().iter_mut().all(|lane| lane.scrub(u64::MAX)));
+        }
+        self.migrator.undo(Box::new(AtRandom(peers.epoch().term.number << 16)));
+        let held = loss.orphans.iter().zip(lost).filter(|((_, reader), _)| *reader == peers.rank());
+        let stores = held.map(|(&(owner, _), base)| Shape::of(peers).read(base)?.finish(owner));
+        let stores = stores.collect::<Result<_, _>>()?;
+        let done = refill(peers, loss, (&mut self.shard, &mut self.programs), stores, start, drop).await?;
+        assert!(!done.is_full_run, "a full run would hide what undoing had left wrong");
+        Ok(done.adopted)
     }
 
     /// This worker's shares of sums that do not depend on placement, as of the settled superstep.
     pub fn shares(&self) -> [u64; 5] {
-        let counts = self.shard.partition().counts();
-        let state = self.settled_digest.1.results;
-        [counts.vertices, counts.checksum_out, counts.checksum_activities, state, self.rows_digest]
+        let (counts, store) = (self.shard.counts(), self.shard.store());
+        let common = |slot| {
+            let ties = store.lane(slot).ties(slot).iter();
+            ties.map(move |tie| mix_all([store.id(slot), store.id(tie.other), tie.common().into()]))
+        };
+        let common = store.owned().flat_map(common).fold(0, u64::wrapping_add);
+        [counts.vertices, counts.checksum_out, counts.checksum_activities, common, self.rows_digest]
     }
 
-    fn digest(&self) -> (u64, StateDigest) {
-        (self.shard.undo_digest(), self.programs.digest(self.shard.partition()))
+    /// The counts, and a sum over stream time and every slot's id, place, mark and ties.
+    fn digest(&self) -> (Counts, u64) {
+        let store = self.shard.store();
+        let of_slot = |slot| {
+            let (lane, head) = (store.lane(slot), store.head(slot));
+            let ties = lane.ties(slot).iter().map(|tie| mix_all([tie.other.into(), tie.common().into()]));
+            let others = ties.chain(lane.tied(slot).iter().map(|&it| mix_all([it.into()]))).fold(0, u64::wrapping_add);
+            let mark = head.mark().map_or(0, |mark| 1 + mark as u64);
+            mix_all([slot.into(), head.id(), head.place().to_bits().into(), mark, others])
+        };
+        let slots = store.lanes().iter().flat_map(|lane| lane.slots());
+        (self.shard.counts(), slots.map(of_slot).fold(store.now().into(), u64::wrapping_add))
     }
-}
-
-/// The piece of a lost graph that this worker would hold, if each worker of its term held one.
-pub fn piece_of(graph: &Graph, peers: &Peers) -> ForeignPiece {
-    let mut partition = Partition::new(graph.clone(), peers.epoch().settings.window.map(Window::new));
-    partition.pieces().restart(peers.worker_count(), usize::MAX);
-    let chunk = partition.take_chunks(u64::MAX).unwrap().remove(peers.position());
-    let piece = Piece { tail: vec![chunk.records.into()], seal: chunk.header.seal, ..Piece::default() };
-    ForeignPiece { owner: graph.rank(), header: chunk.header, piece }
 }
 
 /// A term of `first` without some of its ranks, whose buckets are dealt among the others.
@@ -154,13 +179,13 @@ pub fn term_without(first: &Epoch, number: u64, vacant: &[Rank]) -> Arc<Epoch> {
 /// Moves a tenth of the vertices in every step, and the hub more often.
 struct AtRandom(u64);
 
-impl Policy<Partition> for AtRandom {
+impl Policy<Store> for AtRandom {
     fn wants_step(&mut self, _: &[LoadReport]) -> bool {
         self.0 += 1;
         true
     }
 
-    fn offer(&mut self, graph: &Partition, step: MigrationStep) -> Vec<Offer> {
+    fn offer(&mut self, graph: &Store, step: MigrationStep) -> Vec<Offer> {
         let workers = step.loads.len();
         let target = |id| mix_all([self.0, id]) as usize % (workers * if id == calls::HUB { 2 } else { 10 });
         let vertices = |to| graph.owned().filter(|&slot| target(graph.id(slot)) == to).collect();

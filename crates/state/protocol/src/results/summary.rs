@@ -17,8 +17,6 @@ pub struct WorkerReport {
     pub share: LoadReport,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
-    /// How much of that is other workers' pieces.
-    pub piece_mebibytes: u64,
     /// Its limit, if it has one.
     pub limit_mebibytes: Option<u64>,
     /// How many of its numbers are flagged or cleared. One with a long note counts twice.
@@ -34,9 +32,9 @@ pub struct WorkerReport {
 }
 
 impl WorkerReport {
-    /// The memory that it uses, but for the pieces. Those give way to everything else, so they count as room.
-    pub fn needed_bytes(&self) -> u64 {
-        self.resident_mebibytes.saturating_sub(self.piece_mebibytes) << 20
+    /// The memory that it uses.
+    pub fn resident_bytes(&self) -> u64 {
+        self.resident_mebibytes << 20
     }
 }
 
@@ -89,10 +87,8 @@ pub struct Summary {
     pub are_checkpoints_failing: bool,
     /// Whether placement was still at work after the superstep before, or had yet to look at an import or a recovery.
     pub is_placing: bool,
-    /// How many workers' partitions could be rebuilt, from their tails or their pieces.
+    /// How many workers' partitions could be rebuilt, from their tails.
     pub protected_workers: u64,
-    /// Whether more supersteps would protect more.
-    pub is_copying_pieces: bool,
     /// How long it took, on the worker that made this summary.
     pub duration: Duration,
     /// By rank.
@@ -143,7 +139,7 @@ impl Summary {
     pub fn room_bytes(&self, percent: u64) -> Option<u64> {
         let room = |worker: &WorkerReport| {
             let limit = worker.limit_mebibytes? << 20;
-            let committed = committed_bytes(worker.needed_bytes(), &worker.share, limit);
+            let committed = committed_bytes(worker.resident_bytes(), &worker.share, limit);
             Some((limit / 100 * percent).saturating_sub(committed))
         };
         self.workers.iter().filter_map(room).min()
@@ -168,16 +164,16 @@ pub enum Traffic {
     Migration,
     /// Plans, reports, and the frames around everything.
     Control,
-    /// Keeping each worker's tail, or its pieces, on other workers.
-    Pieces,
+    /// Keeping each worker's tail on another worker.
+    Tails,
 }
 
 impl Traffic {
     /// Every kind, in the order of their numbers.
     pub const ALL: [Self; 6] =
-        [Self::Updates, Self::Values, Self::Results, Self::Migration, Self::Control, Self::Pieces];
+        [Self::Updates, Self::Values, Self::Results, Self::Migration, Self::Control, Self::Tails];
 
-    /// The kind as a word.
+    /// The kind as a word. Monitors know that of tails from the days when it was for pieces of partitions.
     pub fn name(self) -> &'static str {
         ["updates", "values", "results", "migration", "control", "pieces"][self as usize]
     }

@@ -25,11 +25,10 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::await_refusal;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
-use tidewater_compute::cores::CoreKind;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_records::Numbering;
-use tidewater_settings::{self as settings, Settings, Threads, Written, by_name};
+use tidewater_settings::{self as settings, Settings, Threads, Written};
 use tidewater_storage::StoreSpec;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -85,9 +84,6 @@ pub struct Arguments {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<Written<ByteSize>>,
-    /// What workers compute with: lanes, or paged, which has one thread [default: lanes]
-    #[arg(long, env = "TIDEWATER_CORE", value_name = "paged|lanes", value_parser = by_name::<CoreKind>)]
-    core: Option<CoreKind>,
     /// How many threads each worker computes on, up to 32 [default: an equal share of the cores]
     #[arg(long, env = "TIDEWATER_THREADS", value_name = "N")]
     threads: Option<Threads>,
@@ -139,12 +135,11 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();
-    (given.worker.core, given.worker.threads) = (arguments.core, arguments.threads);
+    given.worker.threads = arguments.threads;
     given.gateway.region = arguments.region.clone();
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     given.coordinator.replicas = Some(arguments.replicas);
     let mut settings = given.over_file(arguments.config.as_deref())?;
-    settings.worker.warn_of_idle_threads();
     // The folder may remember the region that a source needs, so one that cannot be read is refused only later.
     let programs = settings.engine_with_ids().unwrap_or_else(|_| settings.engine.clone()).resolve(catalog)?.programs;
     ensure!(settings.cluster.log.is_none(), "`up` keeps its log in --dir; remove `log` from the file");
@@ -266,10 +261,8 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     coordinator
         .failure_timeout
         .get_or_insert(Written::of(humantime::format_duration(FAILURE_TIMEOUT * crowding as u32))?);
-    if worker.core.unwrap_or_default() == CoreKind::Lanes {
-        let limit_bytes = worker.memory_limit.as_ref().map(|limit| limit.as_u64());
-        worker.threads.get_or_insert(Threads::share_of_cores(workers as usize, limit_bytes)?);
-    }
+    let limit_bytes = worker.memory_limit.as_ref().map(|limit| limit.as_u64());
+    worker.threads.get_or_insert(Threads::share_of_cores(workers as usize, limit_bytes)?);
     (worker.processes, worker.spare, worker.replica, worker.listen) = (None, None, None, None);
     Ok(())
 }

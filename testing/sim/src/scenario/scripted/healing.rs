@@ -202,7 +202,7 @@ pub(crate) async fn short_replica(load: &Load) -> Verdict {
     recovery(load).await?;
     // The machine's return costs one refill, or else one epoch. A replica for which the log is no longer kept needs that.
     let is_released = cluster.setup.lock().settings.trim_after.is_some() && cluster.control().epoch_number() > epoch;
-    let refills = world.core == tidewater_worker::CoreKind::Lanes && cluster.setup.lock().repairs;
+    let refills = cluster.setup.lock().repairs;
     match refills && !is_released {
         true => super::keeps_workers_since(load, epoch, 1).await,
         false => undisturbed(load, epoch + 1).await,

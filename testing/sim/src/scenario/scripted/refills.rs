@@ -1,4 +1,4 @@
-//! Losses that only the core of lanes repairs, since it loads the lost shares from saved objects and can undo a full run.
+//! Losses that can be repaired because the lost shares are loaded from saved objects, and a full run can be undone.
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;

@@ -16,7 +16,6 @@ use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::CANNOT_REPAIR;
 use tidewater_protocol::settings::Limits;
 use tidewater_protocol::term::Amendment;
-use tidewater_worker::CoreKind;
 
 use super::terms::{await_amendment, while_answered};
 use super::turns::until;
@@ -47,7 +46,7 @@ pub(crate) fn setup(mut setup: Setup, rng: &mut Rng) -> Setup {
     Setup { repairs: true, replicas: 1, is_replicated: false, workers: rng.usize(3..=7), ..setup }
 }
 
-/// The same on three machines, with limits at which no superstep is a full run or too large for the pieces.
+/// The same on three machines, with limits at which no superstep is a full run or too large for a tail.
 pub(crate) fn setup_without_fallbacks(rng: &mut Rng) -> Setup {
     let shape = match rng.u8(..20) {
         0 => Shape::Hubs,
@@ -187,16 +186,12 @@ pub(crate) async fn undone_results(load: &Load) -> Verdict {
     stays_in_epoch(load, epoch.number).await
 }
 
-/// A worker dies together with one that holds a piece of it, or its tail. Either the coordinator sees that, or the survivors do.
+/// A worker dies together with the one that holds its tail. Either the coordinator sees that, or the survivors do.
 pub(crate) async fn failed_repair(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     warm_up(load).await?;
     let epoch = protected(cluster).await?;
-    let holders = |owner| match cluster.world.core {
-        CoreKind::Paged => epoch.piece_holders(owner),
-        CoreKind::Lanes => Vec::from_iter(epoch.tail_holder(owner)),
-    };
-    let pairs = epoch.ranks().flat_map(|owner| holders(owner).into_iter().map(move |holder| vec![owner, holder]));
+    let pairs = epoch.ranks().filter_map(|owner| Some(vec![owner, epoch.tail_holder(owner)?]));
     let lost = cluster.world.rng().choice(Vec::from_iter(pairs)).expect("every worker has holders");
     let nodes = lost.iter().map(|&rank| node_of(cluster, epoch.member(rank))).collect();
     let recovering = async {

@@ -8,6 +8,7 @@ mod changes;
 mod commit;
 mod editor;
 mod expiry;
+pub mod fixtures;
 mod ledger;
 #[cfg(test)]
 pub(super) mod tests;
@@ -29,6 +30,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::WorkerReport;
 
+pub use self::bulk::RowSource;
 pub use self::changes::{Changes, TieEdit};
 pub(super) use self::editor::Editor;
 pub(super) use self::ledger::Ledger;
@@ -141,7 +143,7 @@ impl Shard {
     /// Tells every vertex's home where it is.
     pub async fn build_directory(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
         let owned = self.counts().owned_slots as usize;
-        self.memory.ensure_room_for_step(owned, 0)?;
+        self.memory.ensure_room_for_step(owned)?;
         self.directory.reserve(owned);
         let (homes, mut outbox) = (self.directory.homes(), Outbox::default());
         let places = self.lanes.map(self.store.lanes(), |_, lane| {

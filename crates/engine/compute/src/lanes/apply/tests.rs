@@ -1,20 +1,23 @@
-//! Random histories on both cores' shards at once. The paged one is the specification.
+//! Random histories on several workers' shards. The one-machine reference is the specification.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use tidewater_graph::Graph;
-use tidewater_lanes::Tie;
+use itertools::Itertools;
+use tidewater_graph::base::BaseWriter;
+use tidewater_lanes::{Loading, NoteCounts, Tie};
 use tidewater_model::hash::{mix, mix_all};
-use tidewater_model::{CallRecord, Change, Edge, Fields, GivenFields, Inserts, Mark, MarkNote, Weights};
+use tidewater_model::{
+    ActivityContents, CallRecord, Change, Edge, Fields, GivenFields, Inserts, Mark, MarkNote, Record, Weights,
+};
 use tidewater_placement::{LocalGraph, MigrationStep, Offer, Policy, Request};
 use tidewater_protocol::settings::{Limits, Settings};
+use tidewater_reference::{Graph, Snapshot};
 
 use super::*;
 use crate::directory::{MarkNotes, address, send_call_record};
 use crate::exchange::in_memory;
-use crate::migrate::{Migrator, MovableGraph};
-use crate::shard::Shard as PagedShard;
+use crate::migrate::Migrator;
 
 pub(in crate::lanes) struct Dice(pub u64);
 
@@ -109,16 +112,16 @@ impl Wave {
     }
 }
 
-/// Moves a third of the vertices, by their ids, so that both cores keep the same placement.
+/// Moves a third of the vertices, by their ids.
 pub(in crate::lanes) struct Scatter(pub u64);
 
-impl<Graph: MovableGraph> Policy<Graph> for Scatter {
+impl Policy<Store> for Scatter {
     fn wants_step(&mut self, _: &[LoadReport]) -> bool {
         self.0 += 1;
         self.0.is_multiple_of(2)
     }
 
-    fn offer(&mut self, graph: &Graph, step: MigrationStep<'_>) -> Vec<Offer> {
+    fn offer(&mut self, graph: &Store, step: MigrationStep<'_>) -> Vec<Offer> {
         let offer = |slot| {
             let to = mix_all([self.0, graph.id(slot)]) as usize % (3 * step.loads.len());
             let request = Request { load: 1, score: 1.0 };
@@ -144,9 +147,9 @@ fn view(store: &Store) -> View {
     owned.map(|slot| (store.id(slot), ties(slot))).collect()
 }
 
-/// The changes lead from the view of the last commit to the present one, and name what the paged shard's do.
-fn check_changes(shard: &Shard, paged: &PagedShard, before: &View) {
-    let (store, after, expected) = (shard.store(), view(shard.store()), paged.partition().changes());
+/// The changes lead from the view of the last commit to the present one, and name the marks and activities that changed.
+fn check_changes(shard: &Shard, model: &Model, (before, earlier): (&View, &Snapshot)) {
+    let (store, after) = (shard.store(), view(shard.store()));
     let ids = |list: fn(&Changes) -> &[Slot]| {
         let ids = Vec::from_iter(shard.changes().iter().flat_map(list).map(|&slot| store.id(slot)));
         assert_eq!(ids.len(), BTreeSet::from_iter(&ids).len());
@@ -167,68 +170,146 @@ fn check_changes(shard: &Shard, paged: &PagedShard, before: &View) {
         assert_eq!(tie.has(Tie::NEW), before.get(&store.id(edit.slot)).is_none_or(|ties| !ties.contains_key(&other)));
     }
     assert!(replayed.iter().filter(|it| !it.1.is_empty()).eq(after.iter().filter(|it| !it.1.is_empty())));
-    if !expected.is_everything() {
-        let paged_ids = |slots: &[Slot]| BTreeSet::from_iter(slots.iter().map(|&slot| paged.partition().id(slot)));
-        assert_eq!(ids(|it| &it.remarked), paged_ids(&expected.reflagged));
-        // The paged shard edits an activity twice in a wave, and the second edit may take back the first.
-        assert!(ids(|it| &it.lasting).is_subset(&paged_ids(expected.buckets_or_links.as_slice())));
+    let remarked = model.remarked.iter().filter(|&&id| store.find(id).is_some_and(|slot| store.owns(slot)));
+    assert!(ids(|it| &it.remarked).iter().eq(remarked));
+    // A later wave may take back what an earlier one did.
+    let now = model.graph.snapshot();
+    let has_changed = |id| earlier.activities().get(id) != now.activities().get(id);
+    assert!(model.waves > 1 || ids(|it| &it.lasting).iter().all(has_changed));
+}
+
+/// The whole graph, on every worker.
+struct Model {
+    graph: Graph,
+    marks: BTreeMap<VertexId, (Mark, Option<MarkNote>)>,
+    /// Since the last commit.
+    remarked: BTreeSet<VertexId>,
+    met_conditions: Vec<u32>,
+    waves: usize,
+}
+
+impl Model {
+    fn apply(&mut self, wave: &Wave) {
+        self.waves += 1;
+        self.graph.apply(&Record::Advance(wave.times.end), &[]);
+        for ((change, fields, note), number) in wave.updates.iter().zip(0..) {
+            let old = self.marks.get(&change.ends().0).map(|it| it.0);
+            let (id, new) = match *change {
+                Change::Insert(call) => {
+                    self.graph.insert(call, *fields);
+                    continue;
+                }
+                Change::Expire { .. } => {
+                    self.graph.change(*change);
+                    continue;
+                }
+                Change::MarkIf { expected, .. } if expected != old => continue,
+                Change::MarkIf { id, mark, .. } => {
+                    self.met_conditions.extend(note.is_some().then_some(number));
+                    (id, mark)
+                }
+                Change::Flag(id) => (id, Some(Mark::Flagged)),
+                Change::Clear(id) => (id, Some(Mark::Cleared)),
+                Change::Unflag(id) => (id, None),
+            };
+            self.graph.change(*change);
+            if new != old || note.as_ref().is_some_and(|note| note.reason.is_some()) {
+                self.marks.remove(&id);
+                self.marks.extend(new.map(|mark| (id, (mark, note.clone()))));
+            }
+            self.remarked.extend((new != old).then_some(id));
+        }
+        wave.rows.iter().flatten().for_each(|&(call, fields)| self.graph.insert(call, fields));
     }
 }
 
-/// The committed shard holds what the paged one does, and its ledgers and its mirrors' lists are true.
-fn check_committed(shard: &Shard, paged: &PagedShard) {
-    let (store, partition) = (shard.store(), paged.partition());
-    assert_eq!((shard.counts(), store.used_count()), (partition.counts(), partition.index().used_count()));
-    assert_eq!(shard.marks(), partition.mark_count() + partition.long_notes());
-    assert_eq!(shard.marks_by_token(), Vec::from_iter(partition.marks_by_token()));
+/// Between them the committed shards hold the model's graph, and their ledgers, places and mirrors' lists are true.
+async fn check_committed(peers: &mut Peers, shard: &Shard, model: &Model) -> Result<(), EpochError> {
+    let (store, expected, mut outbox) = (shard.store(), model.graph.snapshot(), Outbox::default());
+    store.owned().for_each(|slot| outbox.broadcast(Channel::Reports, &store.id(slot)));
+    shard.report(&mut outbox);
+    let inbox = peers.exchange(outbox).await?;
+    inbox.sum::<Checksums>().verify()?;
+    let owned = Vec::from_iter(inbox.items::<VertexId>(Channel::Reports).map(Result::unwrap));
+    let owners = BTreeMap::from_iter(owned.iter().map(|&(rank, id)| (id, rank)));
+    let remembered = expected.vertices().iter().chain(model.marks.keys()).chain(expected.activities().keys());
+    assert!(owners.len() == owned.len() && owners.keys().eq(BTreeSet::from_iter(remembered)));
+
+    let (is_here, mut notes) = (|id| owners[&id] == store.rank(), NoteCounts::default());
+    let (mut made, mut received, mut cut) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for slot in store.owned() {
+        let (lane, id) = (store.lane(slot), store.id(slot));
+        let mark = lane.head(slot).mark().map(|mark| (mark, MarkNote::unpack(lane.stored(slot))));
+        assert_eq!(mark.as_ref(), model.marks.get(&id));
+        notes.replace(&[], MarkNote::split(lane.stored(slot)).0);
+        let activity = Some(lane.activity(slot)).filter(|it| !it.is_empty());
+        assert_eq!(activity.map(ActivityContents::from).as_ref(), expected.activities().get(&id));
+        for tie in lane.ties(slot).iter() {
+            assert!(!tie.is_gone() && !tie.has(Tie::NEW));
+            let (other, edges) = (store.id(tie.other), lane.edge_pair(slot, tie));
+            let latest = store.clock().latest(id, edges.made);
+            made.extend(latest.map(|time| Edge { src: id, dst: other, weight: edges.made.weight(), time }));
+            received.extend((edges.received > 0).then_some((other, id, edges.received)));
+            cut.extend((!is_here(other)).then_some((other, id)));
+        }
+    }
+    assert!(made.iter().sorted().eq(expected.edges().iter().filter(|edge| is_here(edge.src))));
+    let incoming = expected.edges().iter().filter(|edge| is_here(edge.dst));
+    assert!(received.into_iter().sorted().eq(incoming.map(|edge| (edge.src, edge.dst, edge.weight))));
+
+    let mut tied = Vec::new();
+    for (lane, slot) in store.lanes().iter().flat_map(|lane| lane.slots().map(move |slot| (lane, slot))) {
+        let head = lane.head(slot);
+        let exists = is_here(head.id()) && expected.vertices().binary_search(&head.id()).is_ok();
+        assert_eq!((head.place().owner(), Changes::existed(head)), (owners[&head.id()], exists));
+        assert_eq!(head.is_owned(), lane.tied(slot).is_empty(), "no mirror is needless");
+        tied.extend(lane.tied(slot).iter().map(|&owned| (head.id(), store.id(owned))));
+    }
+    assert!(tied.into_iter().sorted().eq(cut));
+    assert_eq!(shard.marks(), model.marks.keys().filter(|&&id| is_here(id)).count() as u64 + notes.long());
+    assert_eq!(shard.marks_by_token(), Vec::from_iter(notes.by_token()));
     let recounted = (0..store.lanes().len()).fold(Counts::default(), |sum, lane| sum + count(store, lane).counts);
     assert_eq!(recounted, shard.counts());
-    for (lane, slot) in store.lanes().iter().flat_map(|lane| lane.slots().map(move |slot| (lane, slot))) {
-        let (head, twin) = (lane.head(slot), partition.index().slot(store.id(slot)).unwrap());
-        assert_eq!((head.place(), Changes::existed(head)), (partition.place(twin), partition.exists(twin)));
-        let tied = BTreeSet::from_iter(lane.tied(slot).iter().map(|&owned| store.id(owned)));
-        assert_eq!(tied.len(), lane.tied(slot).len());
-        assert_eq!(tied, partition.mirror_neighbours(twin).map(|owned| partition.id(owned)).collect());
-        assert!(lane.ties(slot).iter().all(|tie| !tie.is_gone() && !tie.has(Tie::NEW)));
-    }
+    Ok(())
 }
 
-async fn commit(peers: &mut Peers, shard: &mut Shard, paged: &mut PagedShard) -> Result<(), EpochError> {
+async fn commit(peers: &mut Peers, shard: &mut Shard, model: &mut Model) -> Result<(), EpochError> {
     let mut outbox = Outbox::default();
     shard.post_vanished(&mut outbox);
+    shard.report_conditions(0, &mut outbox);
     let inbox = peers.exchange(outbox).await?;
     shard.absorb_places(Channel::Places, &inbox)?;
-    // Its checksums show whether the same vertices have vanished there.
-    paged.absorb_places(Channel::Places, &inbox)?;
     shard.commit();
-    paged.commit();
-    let [mut own, mut other] = [(); 2].map(|()| Outbox::default());
-    shard.report(&mut own);
-    shard.report_conditions(0, &mut own);
-    paged.report(false, &mut other);
-    paged.report_conditions(0, &mut other);
-    let mut met = Vec::new();
-    for outbox in [own, other] {
-        let inbox = peers.exchange(outbox).await?;
-        inbox.sum::<Checksums>().verify()?;
-        let mut numbers = Vec::from_iter(inbox.items::<u32>(Channel::MetConditions).map(Result::unwrap));
-        numbers.sort_unstable();
-        met.push(numbers);
+    let met = inbox.items::<u32>(Channel::MetConditions).map(|item| item.unwrap().1);
+    let expected = std::mem::take(&mut model.met_conditions).into_iter().filter(|_| peers.is_leader());
+    assert!(met.sorted().eq(expected.sorted()));
+    (model.remarked, model.waves) = Default::default();
+    Ok(())
+}
+
+/// The deltas so far give a graph with the shard's seal and its places.
+fn check_deltas(shard: &Shard, deltas: &[u8]) -> Result<(), EpochError> {
+    let (store, mut writer) = (shard.store(), BaseWriter::new(shard.store().rank(), 0, 1 << 10));
+    writer.write_marks(&[]);
+    let mut loading = Loading::of_base(writer.take_part(true), &Lanes::in_turn(2), store.window())?;
+    assert_eq!(loading.replay_start_of(deltas), deltas.len());
+    let restored = loading.finish(store.rank())?;
+    assert_eq!(restored.used_count(), store.used_count());
+    for head in restored.lanes().iter().flat_map(|lane| lane.slots().map(|slot| lane.head(slot))) {
+        assert_eq!(head.place(), store.head(store.find(head.id()).unwrap()).place());
     }
-    assert_eq!(met[0], met[1]);
     Ok(())
 }
 
 async fn run(mut peers: Peers, mut history: History) -> Result<(), EpochError> {
-    let (mut shard, mut paged) = (Shard::empty(&peers), PagedShard::empty(&peers));
-    let (mut migrator, mut paged_migrator) = (Migrator::new(Box::new(Scatter(0))), Migrator::new(Box::new(Scatter(0))));
-    let mut restored = Graph::new(peers.rank());
+    let (mut shard, mut migrator) = (Shard::empty(&peers), Migrator::new(Box::new(Scatter(0))));
+    let (graph, (marks, remarked, met_conditions, waves)) = (Graph::new(history.window), Default::default());
+    let (mut model, mut deltas) = (Model { graph, marks, remarked, met_conditions, waves }, Vec::new());
     shard.journal().restart(usize::MAX);
     for _ in 0..14 {
-        let before = view(shard.store());
+        let (before, earlier) = (view(shard.store()), model.graph.snapshot());
         if history.dice.below(8) == 0 {
             shard.regard_all_as_created();
-            paged.regard_all_as_created();
         }
         for _ in 0..history.dice.pick(&[1, 1, 1, 3]) {
             let mut wave = history.wave();
@@ -240,37 +321,28 @@ async fn run(mut peers: Peers, mut history: History) -> Result<(), EpochError> {
                 let chunks = rows.chunks(1 + rows.len() / (1 + 3 * peers.rank() % 7));
                 let mut chunks = VecDeque::from_iter(chunks.map(|rows| rows.iter().copied().collect::<Inserts>()));
                 shard.import(&mut peers, &mut chunks, |_| {}).await?;
-                // The paged shard would make slots for these, and drop them at its commit.
-                wave.rows.iter_mut().for_each(|rows| rows.retain(|(row, _)| shard.store().clock().counts(*row)));
             } else {
                 let (inbox, rows) = wave.send(&mut peers).await?;
                 shard.apply(&mut peers, inbox, rows, wave.times.clone()).await?;
             }
-            let (inbox, rows) = wave.send(&mut peers).await?;
-            paged.apply(&mut peers, inbox, rows, wave.times).await?;
+            model.apply(&wave);
             if history.dice.below(2) == 0 {
                 shard.conclude();
             }
         }
         shard.conclude();
-        check_changes(&shard, &paged, &before);
-        commit(&mut peers, &mut shard, &mut paged).await?;
-        check_committed(&shard, &paged);
+        check_changes(&shard, &model, (&before, &earlier));
+        commit(&mut peers, &mut shard, &mut model).await?;
+        check_committed(&mut peers, &shard, &model).await?;
 
         let loads = &vec![LoadReport::default(); peers.size()];
         let step = MigrationStep { rank: peers.rank(), loads, load_allowance: 1, effort: 1.0 };
         migrator.step(&mut peers, &mut shard, &mut (), step).await?;
-        paged_migrator.step(&mut peers, &mut paged, &mut Default::default(), step).await?;
-        check_committed(&shard, &paged);
+        check_committed(&mut peers, &shard, &model).await?;
 
-        let delta = shard.journal().restart(usize::MAX).expect("it has no bound");
-        delta.iter().chain([&Journal::closing_part(&shard.counts())]).try_for_each(|part| restored.replay(part))?;
-        restored = restored.checked(peers.rank())?;
-        for (slot, other) in restored.owned().flat_map(|slot| restored.neighbours(slot).map(move |it| (slot, it.0))) {
-            let places =
-                [slot, other].map(|slot| shard.store().head(shard.store().find(restored.id(slot)).unwrap()).place());
-            assert_eq!(places, [slot, other].map(|slot| restored.place(slot)));
-        }
+        deltas.extend(shard.journal().restart(usize::MAX).expect("it has no bound").concat());
+        deltas.extend(Journal::closing_part(&shard.counts()));
+        check_deltas(&shard, &deltas)?;
         if history.dice.below(6) == 0 {
             shard = Shard::new(&peers, shard.into_store());
             shard.build_directory(&mut peers).await?;
@@ -292,17 +364,17 @@ fn agree(seed: u64, workers: usize, people: u64) {
 }
 
 #[test]
-fn both_cores_hold_the_same_graph_after_every_superstep_and_move() {
+fn shards_hold_the_references_graph_after_every_superstep_and_move() {
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(150, |count| count.parse().unwrap());
     (0..seeds).for_each(|seed| agree(seed, 1 + seed as usize % 5, [6, 15, 40][seed as usize % 3]));
 }
 
 #[test]
-fn both_cores_agree_on_long_lists() {
+fn shards_agree_with_the_reference_on_long_lists() {
     (0..6).for_each(|seed| agree(seed, 1 + seed as usize % 3, 900));
 }
 
 #[test]
-fn both_cores_agree_on_112_workers() {
+fn shards_agree_with_the_reference_on_112_workers() {
     agree(1, 112, 400);
 }

@@ -8,10 +8,10 @@ use tidewater_model::{Rank, Weights};
 use tidewater_programs::TriangleLimit;
 use tidewater_protocol::error::EpochError;
 
+use super::presence::Presence;
 use crate::exchange::{Channel, Inbox, SendBuffers};
 use crate::lanes::apply::TieEdit;
 use crate::lanes::rounds::phases::{CheckedHeads, known};
-use crate::rounds::common::Presence;
 use crate::rounds::wire::Keyed;
 use crate::sorting::staged;
 

@@ -11,10 +11,10 @@ use tidewater_programs::TriangleLimit;
 use tidewater_protocol::error::EpochError;
 
 use super::eligibility::eligibility;
+use super::presence::Presence;
 use crate::exchange::SendBuffers;
 use crate::lanes::apply::REFILLED;
 use crate::lanes::rounds::phases::{CheckedHeads, known};
-use crate::rounds::common::Presence;
 use crate::sorting::staged;
 
 /// What to add, modulo 256, to the count that a vertex keeps in its tie with another.

@@ -13,6 +13,7 @@
 
 mod eligibility;
 mod intersect;
+mod presence;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::izip;
@@ -24,11 +25,11 @@ use tidewater_protocol::error::EpochError;
 
 use self::eligibility::eligibility;
 use self::intersect::{Difference, Intersector, Lists, View};
+use self::presence::Presence;
 use super::apply::{Shard, TieEdit};
 use super::refill::Refilled;
 use super::rounds::phases::{CheckedHeads, known, mail_of, runner};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::rounds::common::Presence;
 use crate::sorting::staged;
 
 /// About what one neighbour takes in a list that is sent.

@@ -5,14 +5,14 @@
 
 mod arrivals;
 mod departures;
-mod view;
+mod transfer;
 
 use tidewater_host::Post;
 use tidewater_lanes::{Counts, EdgePair, Entry, Sign, Slot, Store, VertexRef};
 use tidewater_model::VertexId;
 use tidewater_protocol::error::EpochError;
 
-pub use self::view::Cargo;
+pub use self::transfer::Cargo;
 use super::apply::Shard;
 use crate::exchange::{Channel, Inbox};
 use crate::sorting::in_stages;

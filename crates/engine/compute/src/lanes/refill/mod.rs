@@ -20,8 +20,8 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
 pub(crate) use self::border::Refilled;
-pub use self::orphans::Line;
 use self::orphans::Orphans;
+pub use self::orphans::{Line, pack};
 use super::apply::Shard;
 use super::rounds::Programs;
 use crate::directory::{Checksums, Now};

@@ -112,7 +112,8 @@ impl Orphans {
     }
 }
 
-fn pack(store: &Store, slots: &[Slot]) -> SendBuffers {
+/// Addresses some vertices of a share that has been loaded for others to the workers that their places name.
+pub fn pack(store: &Store, slots: &[Slot]) -> SendBuffers {
     let mut buffers = SendBuffers::default();
     for slot in store.prefetching(slots, |slot| store.fetch_head(slot)) {
         let (lane, head) = (store.lane(slot), store.head(slot));

@@ -1,6 +1,6 @@
 //! Programs that converge or count triangles, which run on the driving thread and see all lanes as one graph.
 
-use tidewater_graph::{SlotSet, WeightChange};
+use tidewater_graph::SlotSet;
 use tidewater_lanes::check::CrcHasher;
 use tidewater_lanes::{Head, Place, Slot, Store};
 use tidewater_model::{Activity, Rank, VertexId, Weights};
@@ -12,7 +12,7 @@ use crate::exchange::{Inbox, Outbox, Peers};
 use crate::lanes::apply::{Changes, Shard, TieEdit};
 use crate::rounds::Publication;
 use crate::rounds::open_ended::{Effort, OpenEnded};
-use crate::rounds::view::{Ids, SlotView};
+use crate::rounds::view::{Ids, SlotView, WeightChange};
 use crate::sorting::staged;
 
 pub(crate) struct BySlots<T> {
@@ -50,6 +50,10 @@ impl<T: OpenEnded> Computation for BySlots<T> {
         1
     }
 
+    fn rounds_max(&self) -> usize {
+        T::ROUNDS_MAX
+    }
+
     fn slot_bytes(&self) -> u64 {
         tidewater_protocol::memory::program_slot_bytes(None, self.schema())
     }
@@ -82,6 +86,7 @@ impl<T: OpenEnded> Computation for BySlots<T> {
     fn finish(&mut self, _is_full_run: bool) -> Result<Publication, EpochError> {
         self.superstep.is_full_run = false;
         self.superstep.created.clear();
+        self.program.ensure_layout();
         self.program.take_publication()
     }
 
@@ -251,9 +256,6 @@ impl SlotView for View<'_> {
     fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
         self.store.prefetching(slots, also)
     }
-
-    #[inline(always)]
-    fn prefetch_places_if_many(&self, _slot: Slot) {}
 
     #[inline(always)]
     fn prefetch_place(&self, slot: Slot) {

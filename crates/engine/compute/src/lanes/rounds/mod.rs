@@ -81,6 +81,11 @@ pub(crate) trait Computation: Send {
     /// The last round of every superstep in which it takes part, whether or not it is finished.
     fn fixed_rounds(&self) -> usize;
 
+    /// The most rounds that its schema may ask for.
+    fn rounds_max(&self) -> usize {
+        u8::MAX.into()
+    }
+
     /// About what it keeps for each slot, with its results.
     fn slot_bytes(&self) -> u64;
 

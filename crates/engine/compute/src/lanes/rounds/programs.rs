@@ -44,7 +44,7 @@ pub struct Programs {
 impl Programs {
     /// The named programs with no values yet, so in their first superstep every vertex must count as created.
     pub fn new(catalog: &Catalog, specs: &[ProgramSpec], peers: &Peers) -> Result<Self, CatalogError> {
-        let mut computations = catalog.instantiate_in_lanes(specs, &peers.homes(), &containing(peers.lanes()))?;
+        let mut computations = catalog.instantiate(specs, &peers.homes(), &containing(peers.lanes()))?;
         computations.iter_mut().any(|computation| computation.take_loud_bits());
         let limit = computations.iter().find_map(|computation| computation.triangle_limit());
         let switched_off: Vec<usize> = specs.iter().positions(|spec| spec.is_off).collect();
@@ -84,7 +84,7 @@ impl Programs {
         ensure_parity(settings_crc(&self.computations, &self.switched_off) == self.settings_crc);
         let mut results = Vec::new();
         for mut computation in self.computations.iter_mut() {
-            peers.memory().ensure_room_for_step(shard.created_count(), 0)?;
+            peers.memory().ensure_room_for_step(shard.created_count())?;
             results.push(computation.finish(is_full_run)?);
         }
         self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
@@ -258,7 +258,7 @@ impl Programs {
         for mut computation in self.computations.iter_mut() {
             let new_slots = if is_first { u64::from(shard.store().slot_count()) } else { 0 };
             peers.memory().ensure_room_unless_small(new_slots * computation.table_bytes())?;
-            peers.memory().ensure_room_for_step(vertices, 0)?;
+            peers.memory().ensure_room_for_step(vertices)?;
             computation.compute(step, shard, &mut outbox);
         }
         let mut inbox = if step.slice.is_some() {

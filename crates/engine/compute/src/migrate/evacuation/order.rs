@@ -1,8 +1,8 @@
 //! The order in which a draining worker's vertices leave.
 
-use tidewater_graph::Slot;
+use tidewater_lanes::{Slot, Store};
 
-use crate::migrate::MovableGraph;
+use tidewater_placement::LocalGraph;
 
 /// More neighbours than this among the vertices that have left make no difference.
 const SCORE_MAX: u8 = 15;
@@ -15,7 +15,7 @@ const SOCIAL_LOAD_MAX: u64 = 256;
 ///
 /// The graph changes between steps, which at worst misleads a score.
 #[derive(Default)]
-pub(crate) struct LeavingOrder {
+pub struct LeavingOrder {
     scores: Vec<u8>,
     /// For each score, the vertices that have had it. Those that have been taken since are skipped.
     waiting: [Vec<Slot>; SCORE_MAX as usize],
@@ -25,7 +25,7 @@ pub(crate) struct LeavingOrder {
 
 impl LeavingOrder {
     /// Each owned vertex at most once, and all of them in the end.
-    pub(crate) fn step(&mut self, graph: &impl MovableGraph) -> impl Iterator<Item = Slot> {
+    pub fn step(&mut self, graph: &Store) -> impl Iterator<Item = Slot> {
         let Self { scores, waiting, next_slot } = self;
         let count = graph.slot_count();
         scores.resize(scores.len().max(count as usize), 0);
@@ -57,19 +57,22 @@ impl LeavingOrder {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_graph::{Graph, Partition, Place};
-    use tidewater_model::Edge;
+    use crate::exchange::in_memory;
+    use crate::lanes::apply::Shard;
+    use crate::lanes::apply::fixtures::insert;
 
     use super::*;
 
     #[test]
     fn communities_leave_whole_however_their_slots_are_mixed() {
-        let (mut partition, here) = (Partition::new(Graph::new(0), None), Place::new(0, false));
-        for (src, dst) in (0..60).flat_map(|src| (src + 6..60).step_by(6).map(move |dst| (src, dst))) {
-            partition.add_calls(Edge { src, dst, weight: 1, time: 0 }, here, here);
-        }
-        partition.commit();
-        let ids = Vec::from_iter(LeavingOrder::default().step(&partition).map(|slot| partition.id(slot)));
+        let by_worker = in_memory(1, Default::default(), async |mut peers| {
+            let calls = (0..60).flat_map(|src| (src + 6..60).step_by(6).map(move |dst| insert(src, dst)));
+            let mut shard = Shard::empty(&peers);
+            shard.apply_changes(&mut peers, calls).await?;
+            shard.commit();
+            Ok(Vec::from_iter(LeavingOrder::default().step(shard.store()).map(|slot| shard.store().id(slot))))
+        });
+        let ids = by_worker.unwrap().remove(0);
         assert_eq!((ids.len(), ids.chunk_by(|one, next| one % 6 == next % 6).count()), (60, 6));
     }
 }

@@ -5,13 +5,12 @@ use tidewater_protocol::results::{Traffic, WorkerReport};
 use tidewater_protocol::settings::{Limits, Settings};
 
 use super::*;
+use crate::directory::Checksums;
 use crate::exchange::in_memory;
+use crate::lanes::apply::Shard;
+use crate::lanes::apply::fixtures::{insert, reports};
 use crate::migrate::Migrator;
 use crate::planning::tests::towns;
-use crate::rounds::Programs;
-use crate::shard::Checksums;
-use crate::shard::Shard;
-use crate::shard::fixtures::{insert, reports};
 
 const WORKERS: usize = 4;
 
@@ -72,7 +71,7 @@ async fn epoch(
         let percent = (scene.memory_percent)(cut);
         let fullest = WorkerReport { resident_mebibytes: percent, limit_mebibytes: Some(100), ..Default::default() };
         migrator.note_memory(&Summary { workers: vec![fullest], is_memory_full: percent >= 80, ..Summary::default() });
-        migrator.step(peers, &mut shard, &mut Programs::default(), step).await?;
+        migrator.step(peers, &mut shard, &mut (), step).await?;
     }
 }
 

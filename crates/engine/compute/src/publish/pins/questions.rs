@@ -7,7 +7,7 @@ use tidewater_model::{Edge, Mark, Rank, VertexId};
 use tidewater_protocol::results::{Contact, Contacts, Cursor, Page, PinnedQuery};
 
 use super::graph::{PinnedGraph, Vertex};
-use super::{ensure_whole, page};
+use super::page;
 use crate::limits::publish_pins::{EXCERPT_PAGES, WHOLE_ACTIVITIES_MAX};
 
 /// What a question needs of a snapshot. `None` if it is not about the graph.
@@ -40,20 +40,19 @@ pub(super) fn request_for(query: &PinnedQuery, page_items_max: usize) -> Option<
 }
 
 /// One worker's graph, or as much of it as a question has asked for.
-pub(super) struct Questioned<'a, G> {
-    pub graph: &'a G,
+pub(super) struct Questioned<'a> {
+    pub graph: PinnedGraph<'a>,
     pub rank: Rank,
     pub page_items_max: usize,
 }
 
-impl<G: PinnedGraph> Questioned<'_, G> {
+impl Questioned<'_> {
     /// Answers a question that has a [request](request_for).
     pub(super) fn answer(&self, query: PinnedQuery) -> Bytes {
-        let graph = self.graph;
+        let graph = &self.graph;
         match query {
             PinnedQuery::Edges { cursor, reply } => {
                 let page = self.page(self.edges_from(cursor), self.page_items_max);
-                ensure_whole(graph.is_stretch_whole(cursor.0..page.1.map_or(Slot::MAX, |next| next.0)));
                 reply.with(Some(page))
             }
             PinnedQuery::Owners { cursor, reply } => {
@@ -65,7 +64,6 @@ impl<G: PinnedGraph> Questioned<'_, G> {
                 let mark = if is_cleared { Mark::Cleared } else { Mark::Flagged };
                 let marked = self.owned_from(cursor).filter(|it| graph.mark(it.1) == Some(mark));
                 let page = self.page(marked.map(|(cursor, vertex)| (cursor, graph.id(vertex))), self.page_items_max);
-                ensure_whole(page.1.is_some() || graph.are_marks_whole());
                 reply.with(Some(page))
             }
             PinnedQuery::Activities { cursor, reply } => {
@@ -89,14 +87,11 @@ impl<G: PinnedGraph> Questioned<'_, G> {
                         work < self.page_items_max
                     });
                 let page = Vec::from_iter(page);
-                // Degrees alone are asked of very many vertices, whose edges need not be read for that.
-                self.check(if limit > 0 { &ids[..page.len()] } else { &[] });
                 reply.with(Some(page))
             }
             PinnedQuery::LastCalls { callers, callee, reply } => {
                 let last_call = |caller| graph.clock().latest(graph.id(caller), graph.edges_with(caller, callee).made);
                 let times = self.listed(&callers).map(|caller| last_call(caller?)).collect();
-                self.check(&callers);
                 reply.with(Some(times))
             }
             PinnedQuery::Cleared { ids, reply } => {
@@ -111,11 +106,6 @@ impl<G: PinnedGraph> Questioned<'_, G> {
         }
     }
 
-    /// Checks the edges of vertices that have just been read.
-    fn check(&self, ids: &[VertexId]) {
-        ensure_whole(self.graph.are_whole(self.listed(ids).flatten()));
-    }
-
     /// A page also ends where an excerpt does.
     fn page<T>(&self, items: impl Iterator<Item = (Cursor, T)>, items_max: usize) -> Page<T> {
         let (items, next) = page(items, items_max);
@@ -123,7 +113,7 @@ impl<G: PinnedGraph> Questioned<'_, G> {
     }
 
     fn listed(&self, ids: &[VertexId]) -> impl Iterator<Item = Option<Vertex>> {
-        (0..self.graph.horizon().unwrap_or(u32::MAX)).zip(ids).map(|(position, &id)| self.graph.listed(position, id))
+        (0..self.graph.horizon().unwrap_or(u32::MAX)).zip(ids).map(|(position, _)| self.graph.listed(position))
     }
 
     fn owned_from(&self, Cursor(first, _): Cursor) -> impl Iterator<Item = (Cursor, Vertex)> {
@@ -136,22 +126,19 @@ impl<G: PinnedGraph> Questioned<'_, G> {
     }
 
     fn edges_from(&self, cursor: Cursor) -> impl Iterator<Item = (Cursor, Edge)> {
-        let (graph, clock) = (self.graph, self.graph.clock());
+        let (graph, clock) = (&self.graph, self.graph.clock());
         self.owned_from(cursor).flat_map(move |(Cursor(slot, _), vertex)| {
             let pairs = graph.edge_pairs(vertex).enumerate().skip(if slot == cursor.0 { cursor.1 } else { 0 });
             let src = graph.id(vertex);
             pairs.filter_map(move |(number, (other, edges))| {
                 let time = clock.latest(src, edges.made)?;
-                Some((
-                    Cursor(slot, number),
-                    Edge { src, dst: graph.other_id(other), weight: edges.made.weight(), time },
-                ))
+                Some((Cursor(slot, number), Edge { src, dst: other.0, weight: edges.made.weight(), time }))
             })
         })
     }
 
     fn contacts(&self, vertex: Vertex, from: VertexId, limit: usize) -> Option<Contacts> {
-        let graph = Some(self.graph).filter(|graph| graph.exists(vertex))?;
+        let graph = Some(&self.graph).filter(|graph| graph.exists(vertex))?;
         let contact = |(id, other)| {
             let (edges, common) = graph.tie(vertex, other);
             Contact {
@@ -163,7 +150,7 @@ impl<G: PinnedGraph> Questioned<'_, G> {
         };
         let mut contacts = Vec::new();
         if limit > 0 {
-            let neighbours = graph.neighbours(vertex).map(|(other, _)| (graph.other_id(other), other));
+            let neighbours = graph.neighbours(vertex).map(|(other, _)| (other.0, other));
             contacts.extend(neighbours.filter(|it| it.0 >= from).k_smallest_by_key(limit, |it| it.0).map(contact));
         }
         Some(Contacts { degree: graph.degree(vertex), in_degree: graph.in_degree(vertex), contacts })

@@ -11,7 +11,7 @@ use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScanPage, ScannedT
 use tidewater_scan::{Batch, Execution, Expr, OverBudget, Value};
 
 use super::graph::{PinnedGraph, Vertex};
-use super::{Fetched, HeldGraph, Pinned, ensure_whole};
+use super::{Fetched, Pinned};
 use crate::limits::publish_pins::EXCERPT_PAGES;
 
 /// A page is full when it has this many values for each item of an export's page.
@@ -66,18 +66,17 @@ impl Scanner {
     }
 
     /// Whether it must be given more of the graph before its next step.
-    pub fn is_waiting(&self, pinned: &Pinned) -> bool {
+    pub fn is_waiting(&self) -> bool {
         let is_beyond =
             |cursor: Cursor| self.excerpt.as_ref().is_none_or(|it| it.next().is_some_and(|end| cursor.0 >= end));
-        matches!(pinned.graph, HeldGraph::Lanes(_))
-            && !matches!(self.scan.table, ScannedTable::Subscribers)
+        !matches!(self.scan.table, ScannedTable::Subscribers)
             && !self.is_closing()
             && matches!(self.next, Ok(Some(cursor)) if is_beyond(cursor))
     }
 
     /// Gets that, if it is waiting. Excerpts grow, so that a scan which soon ends has wasted little.
     pub fn fetch(&self, pinned: &Pinned) -> impl Future<Output = Fetched> + use<> {
-        let cursor = self.next.as_ref().ok().copied().flatten().filter(|_| self.is_waiting(pinned));
+        let cursor = self.next.as_ref().ok().copied().flatten().filter(|_| self.is_waiting());
         let request = cursor.map(|Cursor(first, _)| Request {
             vertices: self.scan.only.clone().map_or(Vertices::Owned, Vertices::Listed),
             first,
@@ -113,12 +112,11 @@ impl Scanner {
 
     fn read_batch(&mut self, pinned: &Pinned, cursor: Cursor) {
         let size = self.batch_rows.min(pinned.page_items_max());
-        let (batch, next) = match (&self.scan.table, &pinned.graph) {
-            (ScannedTable::Subscribers, _) => self.read_results(pinned, cursor, size),
-            (_, HeldGraph::Paged(graph)) => self.read_graph(pinned, &**graph, graph.index().slot_count(), cursor, size),
-            (_, HeldGraph::Lanes(snapshot)) => {
+        let (batch, next) = match self.scan.table {
+            ScannedTable::Subscribers => self.read_results(pinned, cursor, size),
+            _ => {
                 let excerpt = self.excerpt.as_deref().expect("a scan that is waiting takes no step");
-                self.read_graph(pinned, excerpt, snapshot.slot_count(), cursor, size)
+                self.read_graph(pinned, &PinnedGraph(excerpt), pinned.graph.slot_count(), cursor, size)
             }
         };
         self.next = self.execution.push(batch).map(|()| next);
@@ -184,7 +182,7 @@ impl Scanner {
     fn read_graph(
         &self,
         pinned: &Pinned,
-        graph: &impl PinnedGraph,
+        graph: &PinnedGraph<'_>,
         slot_count: Slot,
         cursor: Cursor,
         size: usize,
@@ -195,8 +193,7 @@ impl Scanner {
         let (places, slots) = self.vertices(graph, cursor.0..end);
         let mut next = (end < count).then_some(Cursor(end, 0));
         let mut rows = Vec::with_capacity(2 * size);
-        let mut finished = 0;
-        for (slot, place) in graph.prefetching(&slots).zip(places) {
+        for (slot, place) in slots.into_iter().zip(places) {
             if rows.len() >= 2 * size {
                 next = Some(Cursor(place, 0));
                 break;
@@ -209,18 +206,16 @@ impl Scanner {
                 next = Some(Cursor(place, wanted.end));
                 break;
             }
-            finished += 1;
         }
-        ensure_whole(graph.are_whole(slots[..finished].iter().copied()));
         let read = |column: usize| rows.iter().map(|row| row[column].into()).collect();
         (Batch::of_columns(rows.len(), &self.columns, read), next)
     }
 
     /// The owned vertices at some places of the scan that pass the vertex filter: their places, and their slots.
-    fn vertices(&self, graph: &impl PinnedGraph, places: Range<Slot>) -> (Vec<Slot>, Vec<Vertex>) {
+    fn vertices(&self, graph: &PinnedGraph<'_>, places: Range<Slot>) -> (Vec<Slot>, Vec<Vertex>) {
         let mut vertices = match &self.scan.only {
-            Some(ids) => {
-                let listed = places.filter_map(|place| Some((place, graph.listed(place, ids[place as usize])?)));
+            Some(_) => {
+                let listed = places.filter_map(|place| Some((place, graph.listed(place)?)));
                 Vec::from_iter(listed.filter(|&(_, vertex)| graph.owns(vertex)))
             }
             None => Vec::from_iter(graph.owned_in(places)),
@@ -236,10 +231,10 @@ impl Scanner {
     }
 
     /// Appends the `wanted` of one vertex's rows.
-    fn read_vertex<G: PinnedGraph>(
+    fn read_vertex(
         &self,
         pinned: &Pinned,
-        graph: &G,
+        graph: &PinnedGraph<'_>,
         slot: Vertex,
         wanted: Range<usize>,
         rows: &mut Vec<GraphRow>,
@@ -278,14 +273,12 @@ impl Scanner {
             ScannedTable::EdgesByCallee => {
                 let callers = graph.neighbours(slot).filter(|(_, weights)| weights.received > 0);
                 let callers = callers.skip(wanted.start).take(wanted.len());
-                rows.extend(
-                    callers.map(|(other, weights)| [graph.other_id(other), id, weights.received.into(), 0, 0, 0]),
-                );
+                rows.extend(callers.map(|(other, weights)| [other.0, id, weights.received.into(), 0, 0, 0]));
             }
             ScannedTable::EdgesByCaller if last_column < edge_columns::TIME => {
                 let callees = graph.neighbours(slot).filter(|(_, weights)| weights.made > 0);
                 let callees = callees.skip(wanted.start).take(wanted.len());
-                rows.extend(callees.map(|(other, weights)| [id, graph.other_id(other), weights.made.into(), 0, 0, 0]));
+                rows.extend(callees.map(|(other, weights)| [id, other.0, weights.made.into(), 0, 0, 0]));
             }
             ScannedTable::EdgesByCaller => {
                 let (clock, is_first_read) = (graph.clock(), last_column == edge_columns::FIRST_TIME);
@@ -294,14 +287,7 @@ impl Scanner {
                     let time = clock.latest(id, edges.made).expect("calls were made");
                     // Without a window, only the latest call's time is kept.
                     let first = (is_first_read && clock.window.is_some()).then(|| clock.calls(id, edges.made)[0].1);
-                    [
-                        id,
-                        graph.other_id(other),
-                        edges.made.weight().into(),
-                        time.into(),
-                        first.map_or(ABSENT, u64::from),
-                        0,
-                    ]
+                    [id, other.0, edges.made.weight().into(), time.into(), first.map_or(ABSENT, u64::from), 0]
                 }));
             }
         }
@@ -330,7 +316,7 @@ fn omitted_calls(activity: Activity<'_>, now: Time) -> impl Iterator<Item = (boo
 }
 
 /// The time of a caller's latest call without fields, rounded down: its edges then count more than its bucket does.
-fn latest_plain_call<G: PinnedGraph>(pinned: &Pinned, graph: &G, slot: Vertex) -> Option<Time> {
+fn latest_plain_call(pinned: &Pinned, graph: &PinnedGraph<'_>, slot: Vertex) -> Option<Time> {
     let now = pinned.published.summary.stream_time.time;
     let records = || graph.activity(slot).buckets().map(|(start, bucket)| (start, bucket.records()));
     let made: u64 = graph.neighbours(slot).map(|(_, weights)| u64::from(weights.made)).sum();
@@ -360,8 +346,8 @@ mod tests {
 
     use super::*;
     use crate::exchange::in_memory;
+    use crate::lanes::apply::Shard;
     use crate::publish::Publisher;
-    use crate::shard::Shard;
 
     /// Two workers' pins of some edges, in pages so small that hubs are split between batches and between pages.
     fn pins(edges: &[[VertexId; 2]]) -> Vec<Pinned> {
@@ -371,13 +357,13 @@ mod tests {
             let inserts = edges.iter().map(|&[src, dst]| Change::Insert(Edge { src, dst, weight: 1, time: 0 }));
             shard.apply_changes(&mut peers, inserts).await?;
             let mut publisher = Publisher::new(&peers, Vec::new(), &Arc::default());
-            let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+            let inbox = peers.exchange(publisher.address(shard.ownership_changes(&[]), Vec::new())).await?;
             shard.commit();
             let published = publisher.stage(&Arc::new(Summary::default()), &inbox)?;
             Ok(Pinned {
                 published,
                 rank: peers.rank(),
-                graph: HeldGraph::Paged(Box::new(shard.partition().sealed_view())),
+                graph: shard.store_mut().snapshot(tidewater_lanes::Needs::ALL),
                 last_excerpt: Default::default(),
                 handset_users: Default::default(),
                 replaced: None,
@@ -393,7 +379,14 @@ mod tests {
             let mut next = Some(Cursor::default());
             while let Some(cursor) = next {
                 let mut scanner = Scanner::new(scan.clone(), cursor);
-                while scanner.step(pinned) && !(is_hurried && scanner.can_end_page()) {}
+                loop {
+                    // The stores have gone, so nobody has to serve this.
+                    let fetched = futures::FutureExt::now_or_never(scanner.fetch(pinned)).unwrap();
+                    scanner.supply(pinned, fetched);
+                    if !scanner.step(pinned) || (is_hurried && scanner.can_end_page()) {
+                        break;
+                    }
+                }
                 let page = scanner.into_page().unwrap();
                 merged.merge(page.0).unwrap();
                 next = page.1;

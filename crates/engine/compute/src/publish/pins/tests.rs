@@ -1,9 +1,9 @@
-//! Both cores answer every question about a pin alike, whatever has happened to the graph since. And when pins go.
+//! Every question about a pin has one answer, whatever has happened to the graph since. And when pins go.
 
 use async_trait::async_trait;
 use futures::FutureExt;
 use tidewater_host::{Address, Host, Lanes, Network, Unreachable};
-use tidewater_model::hash::mix;
+use tidewater_model::hash::{checksum, mix};
 use tidewater_model::{CallRecord, Change, Edge, GivenFields, Time, VertexId};
 use tidewater_programs::TriangleLimit;
 use tidewater_protocol::results::{Scan, ScannedTable, Summary, pinned_query};
@@ -13,11 +13,11 @@ use tidewater_scan::{Execution, Expr, Output, Pipeline};
 
 use super::*;
 use crate::Catalog;
-use crate::cores::{Core, CoreKind, CoreMaker};
+use crate::cores::{Core, CoreMaker};
+use crate::directory::{address, send_call_record};
 use crate::exchange::{Channel, Outbox, Peers, SendBuffers, in_memory};
 use crate::lanes::rounds::tests::probe::Probe;
 use crate::publish::Publisher;
-use crate::shard::{address, send_call_record};
 
 const VERTICES: VertexId = 400;
 const DAY: Time = 86_400;
@@ -112,7 +112,7 @@ impl Reader {
 }
 
 /// One day's calls, a third of them with a hub, some heavy and most with fields, and a few marks.
-async fn superstep(core: &mut dyn Core, publisher: &mut Publisher, peers: &mut Peers, day: Time) -> Arc<Published> {
+async fn superstep(core: &mut Core, publisher: &mut Publisher, peers: &mut Peers, day: Time) -> Arc<Published> {
     let (mut updates, mut records, homes) = (SendBuffers::default(), SendBuffers::default(), peers.homes());
     for number in (0..1_500).filter(|_| peers.is_leader()) {
         let draw = |what: u64, count: u64| mix(mix(u64::from(day) << 32 | number) ^ what) % count;
@@ -149,22 +149,22 @@ async fn superstep(core: &mut dyn Core, publisher: &mut Publisher, peers: &mut P
 }
 
 /// Each worker's answers about the second day, when `last_day` has come, and again when the core has gone.
-fn answers(kind: CoreKind, lane_count: usize, page_items_max: usize, last_day: Time) -> Vec<Vec<String>> {
+fn answers(lane_count: usize, page_items_max: usize, last_day: Time) -> Vec<Vec<String>> {
     let limits = Limits { page_items_max, ..Limits::default() };
     let limit = TriangleLimit::Neighbours;
     let catalog = Catalog::default()
         .with("probe", move |_| Ok(Probe::<true, 1> { name: "probe", rounds: 1, has_totals: false, limit }));
     let programs = vec!["probe".parse().unwrap()];
     let settings = Settings { limits, programs, window: Some(2 * DAY), ..Settings::default() };
-    let maker = CoreMaker { kind, catalog, ..CoreMaker::default() };
+    let maker = CoreMaker { catalog, ..CoreMaker::default() };
     let outcome = in_memory(2, settings, async |peers| {
         let mut peers = peers.with_lanes(Lanes::shuffled(lane_count, 1));
         let schemas = maker.catalog.schemas(&peers.epoch().settings.programs)?;
-        let (mut core, mut publisher) = (maker.empty(&peers)?, Publisher::new(&peers, schemas, &Arc::default()));
+        let (mut core, mut publisher) = (maker.empty(&peers), Publisher::new(&peers, schemas, &Arc::default()));
         let (pins, id) = (Pins::new(&peers.host().runtime, None), PinId { epoch: 1, number: 1 });
         core.forget_results(&peers)?;
         for day in 1..=last_day {
-            let staged = superstep(&mut *core, &mut publisher, &mut peers, day).await;
+            let staged = superstep(&mut core, &mut publisher, &mut peers, day).await;
             core.update_pins(&pins, if day == 2 { std::slice::from_ref(&id) } else { &[] }, &staged, None);
         }
         let pinned = pins.renew(id).unwrap();
@@ -179,13 +179,15 @@ fn answers(kind: CoreKind, lane_count: usize, page_items_max: usize, last_day: T
 }
 
 #[test]
-fn lanes_answer_as_pages_do_however_the_graph_has_changed_since() {
-    let expected = answers(CoreKind::Paged, 1, 1_000, 2);
+fn the_answers_are_the_same_on_any_lanes_however_the_graph_has_changed_since() {
+    let expected = answers(1, 1_000, 2);
+    // A separate implementation, which read a whole graph and no excerpts, gave answers with this checksum.
+    assert_eq!(checksum(0, expected.concat().concat().as_bytes()), 11_480_247_807_952_330_694);
     for question in 0..expected[0].len() {
         assert!(expected.iter().any(|of_worker| of_worker[question].len() > 20), "question {question} finds nothing");
     }
     for (lane_count, page_items_max, last_day) in [(1, 1_000, 2), (3, 2, 3), (4, 40, 6), (5, 100_000, 4)] {
-        let found = answers(CoreKind::Lanes, lane_count, page_items_max, last_day);
+        let found = answers(lane_count, page_items_max, last_day);
         for (question, (found, expected)) in found.iter().flatten().zip(expected.iter().flatten()).enumerate() {
             assert_eq!(found, expected, "question {question}, with {lane_count} lanes");
         }

@@ -4,10 +4,8 @@
 //! those go to the end of one shared list, which is swept whenever it has doubled. Each edit copies them there anew, so a
 //! history with many changes has a list of its own instead, which is searched by halves and edited in place.
 
-use std::sync::Arc;
-
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Checked, PREFETCH_BATCH, Renumbering, Slot};
+use tidewater_graph::{Checked, PREFETCH_BATCH, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Word, is_same};
@@ -340,14 +338,8 @@ impl<Value: Word> Histories<Value> {
         self.swept_size = self.lists.size();
     }
 
-    /// Follows a compaction, without moving any history yet.
-    pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
-        self.heads.compact(renumbering);
-    }
-
-    /// Moves histories to their new slots, and takes their number from `budget`, until none or nothing is left.
-    pub(super) fn continue_compaction(&mut self, slot_count: Slot, budget: &mut usize) {
-        self.heads.continue_compaction(slot_count, |_| true, budget);
+    pub(super) fn ensure_layout(&self) {
+        self.heads.ensure_layout();
     }
 }
 
@@ -362,11 +354,10 @@ fn take_entries<'a, Value: Word>(message: &mut &'a [u8]) -> Result<&'a [Entry<Va
 
 #[cfg(test)]
 mod tests {
-    use tidewater_graph::IdIndex;
     use tidewater_model::hash::mix;
 
     use super::*;
-    use crate::rounds::fixture::{flip, is_noticed};
+    use crate::rounds::fixture::{flip, is_noticed, store_of};
 
     fn values(histories: &Histories<u8>, slot: Slot) -> Vec<u8> {
         (0..8).map(|round| histories.view().of(slot).at(round).0).collect()
@@ -410,7 +401,7 @@ mod tests {
     #[test]
     fn histories_that_grow_and_shrink_through_sweeps_equal_a_table_of_every_round() {
         const ROUNDS: usize = 80;
-        let (mut histories, index) = (Histories::new(), IdIndex::from_ids([70, 80, 90].into_iter()));
+        let (mut histories, index) = (Histories::new(), store_of(&[70, 80, 90]));
         let mut tables = [[0_u8; ROUNDS]; 3];
         for turn in 0..12_000 {
             let [slot, round, value] = [0, 1, 2].map(|part| mix(3 * turn + part) as usize);
@@ -435,9 +426,9 @@ mod tests {
 
     #[test]
     fn a_sweep_keeps_only_what_slots_in_use_refer_to() {
-        let (mut histories, mut index) = (falling(), IdIndex::from_ids([70, 80].into_iter()));
+        let (mut histories, mut index) = (falling(), store_of(&[70, 80]));
         (1..5).for_each(|round| _ = histories.set(1, round, round as u8));
-        index.remove(1);
+        index.lane_mut(1).free(1);
         histories.sweep_if_due(&index);
         assert_eq!((values(&histories, 0), histories.lists.size()), (values(&falling(), 0), 3));
         assert_eq!(values(&histories, 1), [0; 8]);
@@ -445,8 +436,8 @@ mod tests {
 
     #[test]
     fn a_history_travels_whole_and_one_that_is_cut_short_is_refused() {
-        let message = falling().write(vec![(0, 1), (0, 1)], &IdIndex::from_ids([70].into_iter())).to(1).clone();
-        let (mut histories, index) = (Histories::new(), IdIndex::from_ids([80, 70].into_iter()));
+        let message = falling().write(vec![(0, 1), (0, 1)], &store_of(&[70])).to(1).clone();
+        let (mut histories, index) = (Histories::new(), store_of(&[80, 70]));
         assert!(histories.read(&message[..message.len() - 1], &index).is_err());
         histories.read(&message, &index).unwrap();
         assert_eq!(values(&histories, 1), values(&falling(), 0));

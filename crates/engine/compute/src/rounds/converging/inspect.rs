@@ -3,14 +3,14 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use tidewater_graph::{PREFETCH_BATCH, Slot, WeightChange};
+use tidewater_graph::{PREFETCH_BATCH, Slot};
 use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{ConvergingContext, ConvergingProgram, NeighbourChange, Vertex, Word, is_same};
 
 use super::agenda::{Agenda, Due};
 use super::histories::{Edit, HistoriesView, History, NEVER, Round};
 use crate::rounds::vertex::OwnedVertex;
-use crate::rounds::view::SlotView;
+use crate::rounds::view::{SlotView, WeightChange};
 
 /// Everything that is read to judge a history.
 pub(super) struct Inspector<'a, P: ConvergingProgram, G> {

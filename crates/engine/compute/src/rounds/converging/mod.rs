@@ -18,11 +18,10 @@ mod inspect;
 mod tests;
 
 use std::hash::Hash;
-use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::check::CrcHasher;
-use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
+use tidewater_graph::{Checked, PREFETCH_BATCH, Slot, SlotSet};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema, is_same};
 use tidewater_protocol::epoch::Homes;
@@ -36,7 +35,7 @@ use super::open_ended::{Effort, OpenEnded};
 use super::publication::{Publication, PublicationWriter};
 use super::routing::{Recipient, Router, needed_after_moving};
 use super::vertex::OwnedVertex;
-use super::view::{Ids, SlotView};
+use super::view::{Ids, SlotView, WeightChange};
 use super::visible::net_changes;
 use super::wire::{Keyed, known_slot};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -344,16 +343,12 @@ impl<P: ConvergingProgram> OpenEnded for Converging<P> {
         self.restless = Checked::new(inbox.sum_for::<Restless>(self.number).0);
     }
 
-    fn compact(&mut self, renumbering: &Arc<Renumbering>) {
-        self.histories.compact(renumbering);
+    fn ensure_layout(&self) {
+        self.histories.ensure_layout();
     }
 
     fn hash_settings(&self, state: &mut CrcHasher) {
         self.program.hash_settings(state);
         (self.number, self.limit, self.schema()).hash(state);
-    }
-
-    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
-        self.histories.continue_compaction(partition.index().slot_count(), budget);
     }
 }

@@ -12,9 +12,9 @@ use tidewater_protocol::results::{ProgramSet, Traffic};
 use tidewater_protocol::settings::Settings;
 
 use crate::exchange::in_memory;
+use crate::lanes::apply::Shard;
+use crate::lanes::rounds::Programs;
 use crate::rounds::catalog::Catalog;
-use crate::rounds::programs::Programs;
-use crate::shard::Shard;
 
 const SIZE: VertexId = 2_000;
 const SEARCH: ShortestPaths = ShortestPaths { source: 0, is_weighted: false, limit: ROUND_LIMIT_MAX };
@@ -66,7 +66,7 @@ fn costs(program: impl ConvergingProgram<Value = u64> + Copy, supersteps: &[Vec<
     let counter = Arc::clone(&work);
     let catalog = Catalog::default().with_converging("counted", move |_| Ok(Counted(program, Arc::clone(&counter))));
     let by_worker = in_memory(3, Settings::default(), async |mut peers| {
-        let mut programs = Programs::new(&catalog, &["counted".into()], peers.homes())?;
+        let mut programs = Programs::new(&catalog, &["counted".into()], &peers)?;
         let (mut shard, mut costs) = (Shard::empty(&peers), Vec::new());
         for changes in supersteps {
             let submitted = if peers.is_leader() { changes.clone() } else { Vec::new() };
@@ -109,7 +109,7 @@ fn a_program_that_reaches_its_limit_is_named_by_its_number_though_an_earlier_one
         .with_converging("bfs", |_| Ok(ShortestPaths { limit: 5, ..SEARCH }));
     let specs = [ProgramSpec { is_off: true, .."wcc".into() }, "bfs".into()];
     let by_worker = in_memory(2, Settings::default(), async |mut peers| {
-        let (mut programs, mut shard) = (Programs::new(&catalog, &specs, peers.homes())?, Shard::empty(&peers));
+        let (mut programs, mut shard) = (Programs::new(&catalog, &specs, &peers)?, Shard::empty(&peers));
         let mut unconverged = Vec::new();
         for changes in [chain(), vec![Change::Expire { src: 4, dst: 5 }], vec![insert((4, 5))]] {
             let submitted = if peers.is_leader() { changes } else { Vec::new() };

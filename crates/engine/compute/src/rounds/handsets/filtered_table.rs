@@ -37,11 +37,6 @@ impl<Value: Pod> FilteredTable<Value> {
         self.entries(first).iter().map(|entry| entry.get()).map(|Keyed { id, data }| (id, data))
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = ((u64, u64), Value)> {
-        let firsts = self.table.keys().map(|first| first.get());
-        firsts.flat_map(|first| self.with_first(first).map(move |(second, value)| ((first, second), value)))
-    }
-
     /// Gives a pair a value, or removes it. Returns the value that it had.
     pub(super) fn replace(&mut self, pair: (u64, u64), value: Option<Value>) -> Option<Value> {
         let mut entries = self.table.remove(&Checked::new(pair.0)).unwrap_or_default().into_vec();

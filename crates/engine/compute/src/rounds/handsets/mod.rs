@@ -14,17 +14,14 @@ mod tests;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::{EitherOrBoth, Itertools};
-use tidewater_graph::{CannotUndo, Partition, Slot, UndoLog, UndoStep};
-use tidewater_model::hash::{checksum, mix_all};
+use tidewater_graph::{CannotUndo, UndoLog, UndoStep};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{HANDSET_USERS_MAX, UserCounts};
 use tidewater_protocol::epoch::Homes;
-use tidewater_protocol::error::EpochError;
 
 use self::filtered_table::FilteredTable;
 use self::pair_table::PairTable;
-use super::adoption::StateDigest;
-use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+use crate::exchange::{Aggregate, Channel, Outbox, SendBuffers};
 
 /// How many uses that may need an answer were reported in one exchange.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -43,10 +40,6 @@ struct User(u16);
 impl User {
     const FLAGGED: u16 = 1 << 14;
     const SUSPECT: u16 = 1 << 15;
-
-    fn of(slot: Slot, is_suspect: bool, partition: &Partition) -> Self {
-        Self::new(partition.place(slot).owner(), partition.is_flagged(slot), is_suspect)
-    }
 
     fn new(owner: Rank, is_flagged: bool, is_suspect: bool) -> Self {
         assert!(owner < Self::FLAGGED.into(), "there are fewer workers than buckets");
@@ -153,35 +146,8 @@ impl Handsets {
         if may_share { self.others.entries(id) } else { &[] }.iter().map(|entry| entry.get().data)
     }
 
-    /// Tells the homes how these uses stand now. One may have ended, and may be given more than once.
-    pub(crate) fn report(
-        &self,
-        uses: impl Iterator<Item = (Slot, u64)>,
-        is_suspect: impl Fn(Slot) -> bool,
-        partition: &Partition,
-        outbox: &mut Outbox,
-    ) {
-        let mut buffers = SendBuffers::default();
-        let mut count = 0;
-        for (slot, handset) in uses {
-            let lasts = partition.exists(slot) && uses_of(slot, partition).contains(&(slot, handset));
-            let user = User::of(slot, lasts && is_suspect(slot), partition);
-            let reported = Use { handset, id: partition.id(slot), user, has_ended: (!lasts).into() };
-            buffers.write_plain(self.homes.of(handset), &reported);
-            count += 1;
-        }
-        outbox.post(Channel::HandsetUses(self.number), buffers);
-        outbox.add(ReportedUses(count));
-    }
-
-    /// Takes in what was [reported](Self::report), and tells the owners of the users whose counts that changes.
-    pub(crate) fn answer(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
-        let notices = self.answer_all(items(inbox, Channel::HandsetUses(self.number))?);
-        outbox.post(Channel::OtherUsers(self.number), notices);
-        Ok(())
-    }
-
-    /// The same for some uses, among which are all that were reported of their handsets.
+    /// Takes in some uses, among which are all that were reported of their handsets, and tells the owners of the users
+    /// whose counts that changes.
     pub(crate) fn answer_all(&mut self, mut uses: Vec<Use>) -> SendBuffers {
         // A stable sort leaves the last report of each use last.
         uses.sort_by_key(|it| it.handset);
@@ -209,35 +175,6 @@ impl Handsets {
         notices
     }
 
-    /// Takes in the homes' [answers](Self::answer). Returns the vertices whose counts have changed.
-    pub(crate) fn absorb_answers(&mut self, inbox: &Inbox) -> Result<Vec<VertexId>, EpochError> {
-        let notices: Vec<Notice> = items(inbox, Channel::OtherUsers(self.number))?;
-        Ok(notices.into_iter().filter(|&notice| self.store_notice(notice)).map(|notice| notice.id).collect())
-    }
-
-    /// Sends departing vertices' counts with them, and tells their handsets' homes where they go.
-    pub(crate) fn pack(
-        &mut self,
-        departing: &[Slot],
-        is_suspect: impl Fn(Slot) -> bool,
-        partition: &Partition,
-        outbox: &mut Outbox,
-    ) {
-        let mut uses = SendBuffers::default();
-        let mut notices = SendBuffers::default();
-        // A number that is only remembered moves too, and is no user.
-        for &slot in departing.iter().filter(|&&slot| partition.exists(slot)) {
-            let id = partition.id(slot);
-            let user = User::of(slot, is_suspect(slot), partition);
-            for (_, handset) in uses_of(slot, partition) {
-                uses.write_plain(self.homes.of(handset), &Use { handset, id, user, has_ended: 0 });
-            }
-            self.send_others(id, user.owner(), &mut notices);
-        }
-        outbox.post(Channel::HandsetUses(self.number), uses);
-        outbox.post(Channel::OtherUsers(self.number), notices);
-    }
-
     /// Gives up a departing vertex's counts, and addresses them to its new owner.
     pub(crate) fn send_others(&mut self, id: VertexId, owner: Rank, notices: &mut SendBuffers) {
         for (handset, others) in Vec::from_iter(self.others.with_first(id)) {
@@ -258,12 +195,6 @@ impl Handsets {
         outbox.post(Channel::HandsetUses(self.number), buffers);
     }
 
-    /// Takes in what [`Handsets::pack`] or [`Handsets::hand_over`] sent. Neither changes any count.
-    pub(crate) fn absorb_moved(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        items(inbox, Channel::HandsetUses(self.number))?.into_iter().for_each(|it| self.store_use(it));
-        self.absorb_answers(inbox).map(drop)
-    }
-
     /// Forgets the users that some workers owned, and tells nobody.
     pub(crate) fn forget_users(&mut self, is_lost: impl Fn(Rank) -> bool) {
         for ((handset, id), user) in Vec::from_iter(self.users.iter().filter(|(_, user)| is_lost(user.owner()))) {
@@ -277,18 +208,6 @@ impl Handsets {
             UndoRecord::Notice(old) => _ = self.store_notice(old),
         })?;
         Ok(())
-    }
-
-    pub(crate) fn digest(&self) -> StateDigest {
-        let hash =
-            |(first, second), counts: UserCounts| checksum(mix_all([first, second]), bytemuck::bytes_of(&counts));
-        let users = self.users.iter().map(|(pair, user)| StateDigest {
-            results: hash(pair, user.counts()),
-            local: mix_all([pair.0, pair.1, user.owner() as u64]),
-        });
-        users
-            .chain(self.others.iter().map(|(pair, others)| StateDigest { results: hash(pair, others), local: 0 }))
-            .sum()
     }
 
     pub(crate) fn store_use(&mut self, Use { handset, id, user, has_ended }: Use) {
@@ -306,17 +225,8 @@ impl Handsets {
     }
 }
 
-/// A slot with each handset in its activity.
-pub(crate) fn uses_of(slot: Slot, partition: &Partition) -> impl Iterator<Item = (Slot, u64)> {
-    partition.activity(slot).handsets().map(move |link| (slot, link.value))
-}
-
 /// Each of a handset's users, with its owner and what it sees of the others.
 fn with_others(users: Vec<(VertexId, User)>) -> impl Iterator<Item = (VertexId, Rank, UserCounts)> {
     let all: UserCounts = users.iter().map(|(_, user)| user.counts()).sum();
     users.into_iter().map(move |(id, user)| (id, user.owner(), all.seen_by(user.counts())))
-}
-
-fn items<T: Pod>(inbox: &Inbox, channel: Channel) -> Result<Vec<T>, EpochError> {
-    Ok(inbox.plain_items::<T>(channel).flatten_ok().map_ok(|&item| item).try_collect()?)
 }

@@ -1,29 +1,20 @@
 //! What changes to handsets cost. The simulator holds the counts against the reference.
 
-use tidewater_protocol::settings::Settings;
-
 use super::*;
-use crate::exchange::in_memory;
 
 /// How many notices each of some reports causes. Each has a range of users of one handset, all alike.
 fn notices(reports: &[(std::ops::Range<VertexId>, Option<User>)]) -> Vec<usize> {
-    let by_worker = in_memory(1, Settings::default(), async |mut peers| {
-        let mut handsets = Handsets::new(0, peers.homes());
-        let mut counts = Vec::new();
-        for (ids, user) in reports {
-            let mut buffers = SendBuffers::default();
-            for id in ids.clone() {
-                let has_ended = user.is_none().into();
-                buffers.write_plain(0, &Use { handset: 7, id, user: user.unwrap_or(User(0)), has_ended });
-            }
-            let mut outbox = Outbox::default();
-            handsets.answer(&peers.exchange(Outbox::of(Channel::HandsetUses(0), buffers)).await?, &mut outbox)?;
-            let inbox = peers.exchange(outbox).await?;
-            counts.push(items::<Notice>(&inbox, Channel::OtherUsers(0))?.len());
-        }
-        Ok(counts)
-    });
-    by_worker.unwrap().remove(0)
+    let mut handsets = Handsets::new(0, Homes::SINGLE);
+    let count = |(ids, user): &(std::ops::Range<VertexId>, Option<User>)| {
+        let uses = ids.clone().map(|id| Use {
+            handset: 7,
+            id,
+            user: user.unwrap_or(User(0)),
+            has_ended: user.is_none().into(),
+        });
+        handsets.answer_all(uses.collect()).to(0).len() / size_of::<Notice>()
+    };
+    reports.iter().map(count).collect()
 }
 
 const PLAIN: Option<User> = Some(User(0));

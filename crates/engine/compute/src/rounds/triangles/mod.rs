@@ -15,11 +15,10 @@ mod budget;
 mod sides;
 
 use std::hash::Hash;
-use std::sync::Arc;
 
 use itertools::Itertools;
 use tidewater_graph::check::CrcHasher;
-use tidewater_graph::{Partition, Renumbering, Slot, SlotSet};
+use tidewater_graph::{Slot, SlotSet};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Schema, TriangleProgram};
@@ -305,16 +304,12 @@ impl<P: TriangleProgram> OpenEnded for Triangles<P> {
         self.writer.set_homes(homes);
     }
 
-    fn compact(&mut self, renumbering: &Arc<Renumbering>) {
-        self.counts.compact(renumbering);
+    fn ensure_layout(&self) {
+        self.counts.ensure_layout();
     }
 
     fn hash_settings(&self, state: &mut CrcHasher) {
         self.program.hash_settings(state);
         (self.number, self.schema()).hash(state);
-    }
-
-    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
-        self.counts.continue_compaction(partition.index().slot_count(), |slot| partition.owns(slot), budget);
     }
 }

@@ -4,7 +4,7 @@ use tidewater_protocol::control::Arrival;
 
 use super::*;
 
-/// Replica 0 of a scene, whose workers' core refills. Any other replica has the workers w, x, y and z.
+/// Replica 0 of a scene, whose workers can be refilled. Any other replica has the workers w, x, y and z.
 struct Refilling {
     scene: Scene,
     /// The workers that are heard.

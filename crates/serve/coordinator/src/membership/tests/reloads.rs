@@ -138,8 +138,8 @@ fn other_programs_are_run_by_the_workers_that_have_the_graph() {
     assert_eq!(scene.run("abcS", 5), ["Sab"]);
 }
 
-/// Four workers that keep pieces.
-fn with_pieces() -> Scene {
+/// Four workers that keep tails.
+fn protected() -> Scene {
     let mut scene = Scene::running(4, "abcd");
     scene.membership.repairs = true;
     let mut replicas = scene.state.replicas().to_vec();
@@ -147,14 +147,14 @@ fn with_pieces() -> Scene {
     scene.state = scene.state.assuming_replicas(replicas);
     for name in "abcd".chars() {
         let worker = scene.worker(name);
-        (worker.epoch, worker.term.protected_workers) = (1, 4);
+        (worker.epoch, worker.term.can_refill, worker.term.protected_workers) = (1, true, 4);
     }
     scene
 }
 
 #[test]
 fn a_repair_for_the_last_worker_to_come_back_tells_that_all_were_silent() {
-    let mut scene = with_pieces();
+    let mut scene = protected();
     assert!(scene.run("", 5).is_empty());
     for name in "abc".chars() {
         let heartbeat = scene.worker(name).clone();
@@ -167,7 +167,7 @@ fn a_repair_for_the_last_worker_to_come_back_tells_that_all_were_silent() {
 
 #[test]
 fn a_slow_worker_is_left_out_by_a_repair() {
-    let mut scene = with_pieces();
+    let mut scene = protected();
     scene.worker('c').checks.processor = SLOW;
     assert_eq!(scene.run("abcd", 60), ["abd"]);
     assert_eq!(scene.state.epoch_number(), 1);

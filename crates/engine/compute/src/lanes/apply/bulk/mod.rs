@@ -7,6 +7,7 @@
 
 mod owning;
 mod reading;
+mod source;
 mod staging;
 mod wire;
 
@@ -21,8 +22,8 @@ use tidewater_protocol::memory::CHUNK_ROW_BYTES;
 
 use self::owning::Owner;
 use self::reading::Asked;
+pub use self::source::RowSource;
 use super::Shard;
-use crate::cores::RowSource;
 use crate::directory::Unfinished;
 use crate::exchange::{Channel, Inbox, Outbox, Peers};
 use crate::limits::bulk::{ROOM_PER_STEP_BYTE, STEP_ROWS_PER_LANE};

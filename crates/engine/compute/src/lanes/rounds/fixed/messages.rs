@@ -8,10 +8,9 @@ use tidewater_programs::{Program, Totals};
 use tidewater_protocol::error::EpochError;
 
 use super::values::{Row, Values};
-use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 use crate::lanes::rounds::phases::{deliver, known_slots, mail_of, runner};
 use crate::rounds::handsets::{ReportedUses, Use};
-use crate::rounds::scatter::TotalsChange;
 use crate::rounds::wire::Keyed;
 use crate::sorting::staged;
 
@@ -153,4 +152,13 @@ impl<'a> ReceivedBackfills<'a> {
         }
         Ok(())
     }
+}
+
+/// How one round has changed a program's totals.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct TotalsChange(pub tidewater_programs::Totals);
+
+impl Aggregate for TotalsChange {
+    const TAG: [u8; 4] = *b"totl";
 }

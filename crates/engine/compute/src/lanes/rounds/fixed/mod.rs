@@ -44,6 +44,7 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 use self::changes::Notice;
+use self::messages::TotalsChange;
 use self::messages::{Backfills, NewValue, NewVotes, ReceivedBackfills, Sent};
 use self::records::{Digests, Records};
 use self::scatter::{Changed, Scatter, is_dense};
@@ -56,7 +57,6 @@ use crate::lanes::common::Recount;
 use crate::rounds::groups::{Groups, MemberChange};
 use crate::rounds::handsets::{self, Handsets, ReportedUses, Use};
 use crate::rounds::publication::PublicationWriter;
-use crate::rounds::scatter::TotalsChange;
 use crate::rounds::tally::Tallies;
 use crate::rounds::wire::Keyed;
 use crate::rounds::{HandsetUsers, Publication};

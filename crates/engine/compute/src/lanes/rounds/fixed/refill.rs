@@ -10,6 +10,7 @@ use tidewater_protocol::error::EpochError;
 
 use super::changes::reset_loud_bits;
 use super::compute::outcome_checksum;
+use super::messages::TotalsChange;
 use super::messages::{Backfills, Sent};
 use super::scatter::Scatter;
 use super::start::{handsets_of, use_of};
@@ -20,7 +21,6 @@ use crate::lanes::apply::REFILLED;
 use crate::lanes::refill::Refilled;
 use crate::lanes::rounds::Refillable;
 use crate::lanes::rounds::phases::CheckedHeads;
-use crate::rounds::scatter::TotalsChange;
 use crate::rounds::wire::Keyed;
 use crate::sorting::staged;
 

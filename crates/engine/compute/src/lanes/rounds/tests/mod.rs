@@ -3,6 +3,7 @@
 
 mod losses;
 pub(crate) mod probe;
+mod scenes;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,7 +19,6 @@ use tidewater_protocol::settings::{Limits, Settings};
 use self::probe::Probe;
 use super::Programs;
 use crate::Catalog;
-use crate::cores::CoreKind;
 use crate::directory::Checksums;
 use crate::exchange::{Outbox, Peers, in_memory};
 use crate::lanes::apply::Shard;
@@ -296,7 +296,7 @@ fn a_hub_is_known_for_what_it_is_where_it_has_had_no_mirror() {
     ];
     let catalog = catalog(TriangleLimit::Neighbours);
     let spec = ProgramSpec::from("ignored:rounds=1");
-    for (end, shown) in (1..).zip(rehearse(CoreKind::Lanes, &catalog, &spec, 3, &acts).unwrap()) {
+    for (end, shown) in (1..).zip(rehearse(&catalog, &spec, 3, &acts).unwrap()) {
         let graph = plain::Graph::of(acts[..end].iter().flat_map(|act| act.changes.clone()));
         assert!(shown.rows == catalog.run_plainly(&spec, &graph, usize::MAX).unwrap().rows, "after {end} supersteps");
     }

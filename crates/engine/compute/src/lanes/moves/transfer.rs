@@ -1,12 +1,10 @@
-//! A shard as the [`Migrator`](crate::migrate::Migrator) sees it.
+//! The exchange in which vertices move, with what travels beside them.
 
-use tidewater_lanes::{Head, Slot, Store};
-use tidewater_model::{Rank, VertexId};
+use tidewater_lanes::Slot;
 use tidewater_protocol::error::EpochError;
 
-use crate::exchange::{Channel, Inbox, Outbox, Peers};
+use crate::exchange::{Inbox, Outbox, Peers};
 use crate::lanes::apply::Shard;
-use crate::migrate::{Movable, MovableGraph};
 
 /// What is kept for vertices beside the graph, and travels with them.
 pub trait Cargo: Send {
@@ -29,52 +27,12 @@ impl Cargo for () {
     }
 }
 
-impl MovableGraph for Store {
-    fn rank(&self) -> Rank {
-        Store::rank(self)
-    }
-
-    fn slot_of(&self, id: VertexId) -> Option<Slot> {
-        self.find(id)
-    }
-
-    #[inline]
-    fn owns(&self, slot: Slot) -> bool {
-        self.used_head(slot).is_some_and(Head::is_owned)
-    }
-
-    fn for_each_callee(&self, slot: Slot, mut visit: impl FnMut(Slot)) {
-        let lane = self.lane(slot);
-        lane.ties(slot).iter().filter(|&tie| lane.weights(slot, tie).made > 0).for_each(|tie| visit(tie.other));
-    }
-
-    fn for_each_owned_neighbour(&self, slot: Slot, visit: impl FnMut(Slot)) {
-        let lane = self.lane(slot);
-        let owned = lane.ties(slot).others().iter().filter(|&&other| self.head(other).is_owned());
-        lane.tied(slot).iter().chain(owned).copied().for_each(visit);
-    }
-}
-
-impl Movable for Shard {
-    type Graph = Store;
-    type Programs = dyn Cargo;
-
-    fn graph(&self) -> &Store {
-        self.store()
-    }
-
-    fn owner_of(&self, id: VertexId) -> Option<Rank> {
-        Shard::owner_of(self, id)
-    }
-
-    fn absorb_places(&mut self, channel: Channel, inbox: &Inbox) -> Result<Vec<Slot>, EpochError> {
-        Shard::absorb_places(self, channel, inbox)
-    }
-
-    async fn transfer(
+impl Shard {
+    /// Sends the departing vertices with their cargo, and returns the slots of those that arrive.
+    pub(crate) async fn transfer(
         &mut self,
         peers: &mut Peers,
-        cargo: &mut Self::Programs,
+        cargo: &mut dyn Cargo,
         departing: &[Slot],
     ) -> Result<Vec<Slot>, EpochError> {
         let mut outbox = Outbox::default();
