@@ -12,11 +12,17 @@ const INTRODUCTION: &str = "# Metrics
 Every process can serve metrics for Prometheus at `/metrics`. [Monitoring](../operating/monitoring.md) says how to collect them.
 This page lists what a sound process serves from its start. A few more appear once there is something to say, and [that page](../operating/monitoring.md#metrics-that-appear-later) lists them.";
 
+const MONITORING: &str = include_str!("../../../../docs/operating/monitoring.md");
+
 /// What is served at a port, once it has a metric that comes last.
 fn describe(role: &str, port: u16, last: &str) -> [String; 2] {
     let page = wait_for(last, || fetch(&format!("http://127.0.0.1:{port}/metrics")).filter(|it| it.contains(last)));
     let said = |prefix| page.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
-    let rows = said("# HELP ").zip_eq(said("# TYPE ")).sorted().map(|((name, help), (_, kind))| {
+    // On a slow machine, those may have appeared by now.
+    let (_, later) = MONITORING.split_once("## Metrics that appear later").unwrap();
+    let metrics =
+        said("# HELP ").zip_eq(said("# TYPE ")).filter(|((name, _), _)| !later.contains(&format!("`{name}`")));
+    let rows = metrics.sorted().map(|((name, help), (_, kind))| {
         let samples = page.lines().filter_map(|line| line.strip_prefix(name));
         let mut labelled =
             samples.filter_map(|rest| rest.trim_start_matches("_total").trim_start_matches("_count").strip_prefix('{'));
