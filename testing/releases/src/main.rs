@@ -106,7 +106,7 @@ impl Program for Degree {
             Some("hang") => loop {
                 std::thread::park();
             },
-            Some("engine") => tidewater_compute::exchange::SendBuffers::default().to(usize::MAX).len() as u32,
+            Some("engine") => tidewater_exchange::SendBuffers::default().to(usize::MAX).len() as u32,
             Some(_) => degree + 1,
         }
     }

@@ -6,7 +6,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A message goes to a vertex's old owner",
         caught_in: "calm",
-        file: "crates/engine/compute/src/migrate/mod.rs",
+        file: "crates/engine/shard/src/migrate/mod.rs",
         find: "partition.for_each_neighbour(slot, |other, _| audience.extend(partition.owner_of_neighbour(other)));",
         replace: "",
     },
@@ -43,7 +43,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Results are published before all have finished",
         caught_in: "storm",
-        file: "crates/engine/compute/src/publish/publisher.rs",
+        file: "crates/engine/publish/src/publisher.rs",
         find: "self.versions.stage(Arc::clone(&staged));",
         replace: "self.versions.stage(Arc::clone(&staged)); self.versions.complete(staged.proof());",
     },
@@ -78,7 +78,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A vertex with too many neighbours still counts as a common neighbour",
         caught_in: "calm-suspicion",
-        file: "crates/engine/compute/src/lanes/common/eligibility.rs",
+        file: "crates/engine/compute/src/rounds/common/eligibility.rs",
         find: "let is = !lane.head(slot).has(IS_LARGE);",
         replace: "let is = true;",
     },
@@ -92,7 +92,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A stale epoch's frame is accepted",
         caught_in: "late-frames",
-        file: "crates/engine/compute/src/exchange/mailbox.rs",
+        file: "crates/engine/exchange/src/mailbox.rs",
         find: "let reached = if",
         replace: "let hop = Hop { epoch: hop.epoch.max(self.current.epoch), ..hop }; let reached = if",
     },
@@ -120,7 +120,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A home answers from before the reader's superstep",
         caught_in: "storm",
-        file: "crates/engine/compute/src/publish/versions.rs",
+        file: "crates/engine/publish/src/versions.rs",
         find: "self.complete(proof)\
                   .filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)",
         replace: "self.0.with(|state| state.completed.clone()).filter(|newest| newest.proof().epoch == proof.epoch)",
@@ -170,28 +170,28 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A vertex that moves away leaves its margins in its slot",
         caught_in: "calm",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/moves.rs",
+        file: "crates/engine/compute/src/rounds/fixed/moves.rs",
         find: "record.clear();",
         replace: "",
     },
     Bug {
         name: "A change of weights is judged with the value of the wrong round",
         caught_in: "calm",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/changes.rs",
+        file: "crates/engine/compute/src/rounds/fixed/changes.rs",
         find: "with(theirs.get(round - 1))",
         replace: "with(theirs.get(round.saturating_sub(2)))",
     },
     Bug {
         name: "A handset's home does not hear that a user was flagged",
         caught_in: "calm-scored-fields",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/start.rs",
+        file: "crates/engine/compute/src/rounds/fixed/start.rs",
         find: ".chain(&changes.remarked).chain(&changes.vanished)",
         replace: ".chain(&changes.vanished)",
     },
     Bug {
         name: "A handset's home does not hear that a user has left the graph",
         caught_in: "calm-scored-fields",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/start.rs",
+        file: "crates/engine/compute/src/rounds/fixed/start.rs",
         find: ".chain(&changes.remarked).chain(&changes.vanished)",
         replace: ".chain(&changes.remarked)",
     },
@@ -205,7 +205,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A hub that is spared its neighbours' values is given a margin",
         caught_in: "hubs",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/context.rs",
+        file: "crates/engine/compute/src/rounds/fixed/context.rs",
         find: "if self.ties.is_none() { 0 } else { margin }",
         replace: "margin",
     },
@@ -303,7 +303,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "An export leaves out the item after each page",
         caught_in: "calm",
-        file: "crates/engine/compute/src/publish/pins.rs",
+        file: "crates/engine/publish/src/pins.rs",
         find: "items.next().map(",
         replace: "items.nth(1).map(",
     },
@@ -521,7 +521,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A full run is compared with results that lack a lost worker's share",
         caught_in: "checked-repair",
-        file: "crates/engine/compute/src/publish/publisher.rs",
+        file: "crates/engine/publish/src/publisher.rs",
         find: "before.ranks().any(",
         replace: "before.ranks().all(",
     },
@@ -591,7 +591,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A bucket's tally stays with its old home",
         caught_in: "screenings",
-        file: "crates/engine/compute/src/publish/table/terms.rs",
+        file: "crates/engine/publish/src/table/terms.rs",
         find: "self.scores.recount(id, PackedScore::default(), self.score_in(record));",
         replace: "",
     },
@@ -640,7 +640,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A feed passes over a replica's leap with no gap",
         caught_in: "lost-crossing",
-        file: "crates/engine/compute/src/publish/history.rs",
+        file: "crates/engine/publish/src/history.rs",
         find: "if summary.is_leap {",
         replace: "if summary.is_leap && previous == 0 {",
     },
@@ -752,28 +752,28 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A worker that joins an epoch starts with no totals",
         caught_in: "live-resize",
-        file: "crates/engine/compute/src/lanes/rounds/fixed/mod.rs",
+        file: "crates/engine/compute/src/rounds/fixed/mod.rs",
         find: "self.absorb_totals(inbox)?;\n        self.store_uses",
         replace: "self.store_uses",
     },
     Bug {
         name: "A worker that leaves takes its alerts with it",
         caught_in: "drained-history",
-        file: "crates/engine/compute/src/publish/table/terms.rs",
+        file: "crates/engine/publish/src/table/terms.rs",
         find: "self.history.pass_on(outbox);",
         replace: "",
     },
     Bug {
         name: "A worker that leaves takes its share of the digest with it",
         caught_in: "live-resize",
-        file: "crates/engine/compute/src/publish/table/terms.rs",
+        file: "crates/engine/publish/src/table/terms.rs",
         find: "outbox.add(LeftShares(self.digest.sum()));",
         replace: "",
     },
     Bug {
         name: "A repair leaves no gap in a feed",
         caught_in: "repaired-losses",
-        file: "crates/engine/compute/src/publish/table/terms.rs",
+        file: "crates/engine/publish/src/table/terms.rs",
         find: "match epoch.term.is_repair()",
         replace: "match false",
     },

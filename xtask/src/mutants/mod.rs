@@ -34,7 +34,8 @@ const SEEDS: &str = "testing/sim/tests/seeds.rs";
 const REPAIR_TESTS: &str = "the tests of repairs";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
 /// Those of `quorum` and `compute` are simulations of their own.
-const UNIT_TESTED: [&str; 6] = ["compute", "quorum", "lanes", "protocol", "worker", "coordinator"];
+const UNIT_TESTED: [&str; 9] =
+    ["compute", "shard", "publish", "exchange", "quorum", "lanes", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
     BUGS.iter().chain(UNDO_BUGS).chain(LOG_BUGS).chain(LANE_ROUNDS_BUGS).chain(LANES_BUGS).chain(REFILL_BUGS)

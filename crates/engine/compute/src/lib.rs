@@ -1,28 +1,25 @@
-//! One worker's share of a superstep. Each part owns its state, and talks to other workers only through an [`exchange`].
+//! One worker's share of a superstep. Each part owns its state, and talks to other workers only through an
+//! [exchange](tidewater_exchange).
 //!
 //! | Phase | Part |
 //! |---|---|
-//! | Apply updates | [`lanes::apply::Shard`] |
-//! | Compute | [`lanes::rounds::Programs`] |
-//! | Publish | [`publish::Publisher`] |
-//! | Migrate | [`migrate::Migrator`] |
+//! | Apply updates | [`Shard`](tidewater_shard::Shard) |
+//! | Compute | [`rounds::Programs`] |
+//! | Publish | [`Publisher`](tidewater_publish::Publisher) |
+//! | Migrate | [`Migrator`](tidewater_shard::migrate::Migrator) |
 //!
-//! A [`cores::Core`] puts the shard, the programs and the migrator together.
+//! This crate has the programs' [`rounds`], and the [`refill`] that makes good the loss of workers. Its [`Core`] puts them
+//! together with the shard and the migrator.
 //!
-//! This crate knows neither the logs nor the store. The worker feeds it, and puts the phases in order.
+//! It knows neither the logs nor the store. The worker feeds it, and puts the phases in order.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
-pub mod cores;
-pub mod directory;
-pub mod exchange;
-pub mod lanes;
+mod core;
 mod limits;
-pub mod migrate;
-pub mod planning;
-pub mod publish;
+pub mod refill;
 pub mod rehearsal;
 pub mod rounds;
-mod sorting;
 
+pub use self::core::{Base, Core, CoreMaker, Encoded, Holding, PolicyMaker, Shape};
 pub use self::rounds::Catalog;

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tidewater_exchange::{Channel, Outbox, Peers, SendBuffers, in_memory};
 use tidewater_host::Lanes;
 use tidewater_lanes::Store;
 use tidewater_model::{Change, Edge, Rank, VertexId};
@@ -14,12 +15,11 @@ use tidewater_protocol::containment::contain;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary};
 use tidewater_protocol::settings::Settings;
+use tidewater_publish::Publisher;
+use tidewater_shard::directory::address;
 
-use crate::cores::{CoreMaker, PolicyMaker};
-use crate::directory::address;
-use crate::exchange::{Channel, Outbox, Peers, SendBuffers, in_memory};
-use crate::publish::Publisher;
 use crate::rounds::Catalog;
+use crate::{CoreMaker, PolicyMaker};
 
 /// One superstep of a rehearsal.
 #[derive(Clone, Debug, Default)]

@@ -3,7 +3,7 @@
 
 use std::panic::catch_unwind;
 
-use tidewater_compute::exchange::SendBuffers;
+use tidewater_exchange::SendBuffers;
 use tidewater_protocol::containment::call;
 
 #[test]

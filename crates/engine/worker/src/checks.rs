@@ -10,8 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_cluster::log::find_fault;
 use tidewater_cluster::store::SharedStore;
-use tidewater_compute::exchange::Mailbox;
-use tidewater_compute::publish::ResultVersions;
+use tidewater_exchange::Mailbox;
 use tidewater_host::{Address, Host};
 use tidewater_model::hash::{below, checksum};
 use tidewater_protocol::epoch::{Epoch, Member};
@@ -21,6 +20,7 @@ use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
 use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, THROUGH_PEER, WRITE_REFUSED};
 use tidewater_protocol::store::checkpoint_keys::probe_key;
+use tidewater_publish::ResultVersions;
 
 use crate::WorkerState;
 use crate::limits::checks::{CALLS_MAX, LIMIT, PAUSE, STORE_PAUSE, TRIAL_PAUSE_MAX, TRIAL_WORK};

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_cluster::chunk_copy;
 use tidewater_cluster::store::{Loss, read_again};
-use tidewater_compute::cores::RowSource;
-use tidewater_compute::exchange::Peers;
+use tidewater_exchange::Peers;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
 use tidewater_model::{BulkChunk, ClusterId, Inserts, Omission, Position};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{CHUNK_ROW_BYTES, MemoryGuard};
+use tidewater_shard::apply::RowSource;
 
 use crate::leader::AdmittedChunk;
 use crate::limits::chunks::{

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::future::join;
 use tidewater_cluster::store::SharedStore;
-use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Host, RETRY_PAUSE};
 use tidewater_protocol::control::EpochAssignment;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
+use tidewater_publish::Pins;
 
 use crate::WorkerState;
 use crate::checks::SelfChecks;

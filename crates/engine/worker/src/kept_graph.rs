@@ -9,9 +9,8 @@ use std::time::Duration;
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidewater_compute::cores::{Core, CoreMaker};
-use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use tidewater_compute::lanes::apply::Shard;
+use tidewater_compute::{Core, CoreMaker};
+use tidewater_exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use tidewater_host::{RETRY_PAUSE, Runtime};
 use tidewater_model::{Position, Rank};
 use tidewater_protocol::control::ControlState;
@@ -19,6 +18,7 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Proof;
 use tidewater_protocol::settings::Settings;
+use tidewater_shard::Shard;
 
 use crate::leader::Sequencer;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
-use tidewater_compute::cores::{Core, CoreMaker, Shape};
-use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
+use tidewater_compute::{Core, CoreMaker, Shape};
+use tidewater_exchange::{Aggregate, Outbox, Peers};
 use tidewater_host::Host;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;

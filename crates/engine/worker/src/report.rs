@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::cores::Holding;
-use tidewater_compute::directory::Checksums;
-use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
-use tidewater_compute::migrate::Moves;
+use tidewater_compute::Holding;
+use tidewater_exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_placement::LoadReport;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{FULL_PERCENT, are_slots_full, committed_bytes};
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary, Traffic, WorkerReport};
+use tidewater_shard::directory::Checksums;
+use tidewater_shard::migrate::Moves;
 
 use crate::checkpoint::{Protected, SaveProgress};
 use crate::leader::SuperstepPlan;

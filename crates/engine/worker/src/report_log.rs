@@ -4,7 +4,7 @@
 //! would be most of a large cluster's control traffic. Few figures change in a superstep, and those by little.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
+use tidewater_exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_model::format::{append, take};
 use tidewater_model::hash::mix;
 use tidewater_placement::{LoadReport, Signal};
@@ -107,7 +107,7 @@ fn hash(mut report: WorkerReport) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_compute::exchange::in_memory;
+    use tidewater_exchange::in_memory;
     use tidewater_protocol::settings::Settings;
 
     use super::*;

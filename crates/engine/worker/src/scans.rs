@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidewater_compute::publish::{Pinned, Pins, Scanner};
 use tidewater_host::{Runtime, Semaphore, SemaphorePermit};
 use tidewater_protocol::memory::{ASSUMED_LIMIT_BYTES, QUERIES_PERCENT};
 use tidewater_protocol::results::PinId;
+use tidewater_publish::{Pinned, Pins, Scanner};
 
 use crate::limits::scans::{OPEN_PAGES_MAX, PAGE_TIME, TURN, TURN_STEPS_MAX};
 

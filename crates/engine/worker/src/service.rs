@@ -7,7 +7,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use tidewater_cluster::log::is_free_of;
-use tidewater_compute::publish::Scanner;
 use tidewater_host::{Semaphore, SemaphorePermit, Service, StoreError};
 use tidewater_model::Superstep;
 use tidewater_protocol::messages::{Pulse, ToWorker};
@@ -16,6 +15,7 @@ use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::sources::Sources;
 use tidewater_protocol::store::checkpoint_keys::is_key_of;
+use tidewater_publish::Scanner;
 
 use crate::WorkerState;
 use crate::alert_searches::AlertSearches;

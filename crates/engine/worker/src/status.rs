@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_cluster::store::MissingObjects;
-use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Runtime, Watched};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
@@ -15,6 +14,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
+use tidewater_publish::Pins;
 
 use crate::limits::status::ANSWER_MEMORY;
 use crate::timing::Pace;

@@ -12,12 +12,8 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use futures::{FutureExt, TryFutureExt};
-use tidewater_compute::cores::Core;
-use tidewater_compute::directory::Checksums;
-use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
-use tidewater_compute::migrate::Migration;
-use tidewater_compute::publish::{Published, Publisher};
-use tidewater_compute::rounds::Publication;
+use tidewater_compute::Core;
+use tidewater_exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::ensure_parity;
 use tidewater_host::race;
@@ -27,6 +23,10 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::term::Amendment;
+use tidewater_publish::Publication;
+use tidewater_publish::{Published, Publisher};
+use tidewater_shard::directory::Checksums;
+use tidewater_shard::migrate::Migration;
 
 use self::repair::Staged;
 use crate::WorkerState;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use tidewater_compute::exchange::Peers;
+use tidewater_exchange::Peers;
 use tidewater_host::Runtime;
 use tidewater_model::{Rank, Superstep};
 use tidewater_protocol::epoch::Epoch;

@@ -1,12 +1,13 @@
 //! The first phase of a superstep: taking the leader's waves of updates, up to the one that brings the plan.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::cores::{Core, RowSource};
-use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
-use tidewater_compute::planning::Edges;
+use tidewater_compute::Core;
+use tidewater_exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_placement::partitioner::Hints;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::CHUNK_ROW_BYTES;
+use tidewater_shard::apply::RowSource;
+use tidewater_shard::planning::Edges;
 
 use crate::checkpoint::Fallback;
 use crate::chunks::ChunkReader;

@@ -18,11 +18,14 @@ use crate::control::{Cause, SwitchOff};
 use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
-const OWN_CRATES: [&str; 10] = [
+const OWN_CRATES: [&str; 13] = [
     "base/host",
     "engine/compute",
+    "engine/exchange",
     "engine/graph",
     "engine/lanes",
+    "engine/publish",
+    "engine/shard",
     "engine/worker",
     "serve/coordinator",
     "serve/frontend",

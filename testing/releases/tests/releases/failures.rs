@@ -165,7 +165,7 @@ async fn a_broken_invariant_of_the_engines_ends_the_worker_and_switches_nothing_
     degree(&client, call(&client, 1).await).await.unwrap();
     set_fault(&cluster, 0, Some("engine"));
     let position = call(&client, 2).await;
-    wait_for("the panic", || cluster.log("worker-0").contains("panicked at crates/engine/compute/src").then_some(()));
+    wait_for("the panic", || cluster.log("worker-0").contains("panicked at crates/engine/exchange/src").then_some(()));
     cluster.successor(&worker);
     set_fault(&cluster, 0, None);
     assert_eq!(degree(&client, position).await.unwrap(), 2);

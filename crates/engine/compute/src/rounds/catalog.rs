@@ -18,7 +18,7 @@ use tidewater_protocol::results::ProgramSet;
 use super::blamed::Blamed;
 use super::converging::Converging;
 use super::triangles::Triangles;
-use crate::lanes::rounds::{BySlots, Computation, Fixed};
+use crate::rounds::{BySlots, Computation, Fixed};
 
 /// Makes a program's computation from its parameters, its position in the settings, the homes and the lanes.
 type Maker = dyn Fn(&mut Parameters, u8, Homes, &Lanes) -> Result<Box<dyn Computation>, ParameterError> + Send + Sync;

@@ -6,17 +6,17 @@
 use std::marker::PhantomData;
 
 use bytemuck::Pod;
+use tidewater_exchange::SendBuffers;
 use tidewater_graph::{CannotUndo, Checked, PREFETCH_BATCH, UndoLog, UndoStep};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Program;
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
+use tidewater_publish::{PublicationWriter, RankChange};
 
 use super::members::Members;
-use super::publication::{PublicationWriter, RankChange};
 use super::wire::Keyed;
-use crate::exchange::SendBuffers;
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
 pub(crate) struct Groups<P: Program> {

@@ -1,15 +1,15 @@
 //! Programs that share the fixed rounds' exchanges and then ask for as many more as they need, and the limits on that.
 
+use tidewater_exchange::{Inbox, Outbox, Peers};
 use tidewater_graph::Slot;
 use tidewater_graph::check::CrcHasher;
 use tidewater_programs::Schema;
 use tidewater_protocol::control::{Cause, SwitchOff};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{LONG_HISTORIES_PERCENT, MemoryGuard};
+use tidewater_publish::Publication;
 
-use super::Publication;
 use super::view::SlotView;
-use crate::exchange::{Inbox, Outbox, Peers};
 use crate::limits::rounds_programs::{EXCHANGES_MAX, HISTORY_GROWTH_BYTES_MIN, HISTORY_GROWTH_VERTEX_BYTES};
 
 /// Such a program's state on one worker. It runs on one thread.

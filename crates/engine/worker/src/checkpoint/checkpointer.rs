@@ -5,15 +5,15 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
 use tidewater_cluster::store::mark_key;
-use tidewater_compute::cores::Base;
-use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
-use tidewater_compute::lanes::apply::Shard;
+use tidewater_compute::Base;
+use tidewater_exchange::{Aggregate, Outbox, Peers};
 use tidewater_graph::Journal;
 use tidewater_host::{Host, Task};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
+use tidewater_shard::Shard;
 
 use super::plan::Barrier;
 use super::tail::{Chain, Share};
@@ -49,9 +49,9 @@ impl Aggregate for SaveProgress {
 ///
 /// ```
 /// use tidewater_worker::checkpoint::{Barrier, Checkpointer, SaveProgress, Urgency};
-/// use tidewater_compute::exchange::Outbox;
-/// use tidewater_compute::exchange as peers;
-/// use tidewater_compute::lanes::apply::Shard;
+/// use tidewater_exchange::Outbox;
+/// use tidewater_exchange as peers;
+/// use tidewater_shard::Shard;
 /// use tidewater_protocol::settings::Settings;
 ///
 /// let objects = peers::in_memory(2, Settings::default(), async |mut peers| {
@@ -222,11 +222,11 @@ impl Checkpointer {
 mod tests {
     use std::time::Duration;
 
-    use tidewater_compute::cores::Shape;
-    use tidewater_compute::exchange::in_memory;
-    use tidewater_compute::lanes::apply::fixtures::{cycle, insert};
+    use tidewater_compute::Shape;
+    use tidewater_exchange::in_memory;
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::settings::Settings;
+    use tidewater_shard::apply::fixtures::{cycle, insert};
 
     use super::*;
     use crate::checkpoint::load::Loader;

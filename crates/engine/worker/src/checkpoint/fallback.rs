@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
+use tidewater_exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_host::{Host, Task};
 use tidewater_model::Position;
 use tidewater_protocol::error::EpochError;

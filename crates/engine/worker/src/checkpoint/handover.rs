@@ -5,15 +5,15 @@
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
-use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
-use tidewater_compute::lanes::apply::Shard;
-use tidewater_compute::lanes::refill::{Line, pack};
-use tidewater_compute::migrate::LeavingOrder;
+use tidewater_exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
 use tidewater_lanes::{Lane, Place, Store, VertexRef};
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::PACKED_VERTEX_BYTES;
+use tidewater_shard::Shard;
+use tidewater_shard::migrate::LeavingOrder;
+use tidewater_shard::orphans::{Line, pack};
 
 /// Packed vertices are larger than the graph that they come from, so they are sent in up to this many turns.
 const TURNS: usize = 16;
@@ -124,15 +124,15 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use tidewater_compute::cores::Shape;
-    use tidewater_compute::directory::Checksums;
-    use tidewater_compute::exchange::in_memory;
-    use tidewater_compute::lanes::apply::fixtures::reports;
+    use tidewater_compute::Shape;
+    use tidewater_exchange::in_memory;
     use tidewater_lanes::Edit;
     use tidewater_model::VertexId;
     use tidewater_protocol::control::Checkpoint;
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::settings::{Limits, Settings};
+    use tidewater_shard::apply::fixtures::reports;
+    use tidewater_shard::directory::Checksums;
 
     use super::*;
     use crate::checkpoint::checkpointer::Checkpointer;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_cluster::store::{Loss, read_again};
-use tidewater_compute::cores::Shape;
+use tidewater_compute::Shape;
 use tidewater_host::{Address, Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
 use tidewater_protocol::control::Checkpoint;
@@ -221,7 +221,6 @@ mod tests {
 
     use bytes::Bytes;
     use tidewater_host::{MemoryCluster, Store};
-
     use tidewater_protocol::store::checkpoint_objects::seal;
 
     use super::*;

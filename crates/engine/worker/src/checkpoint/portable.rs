@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_compute::cores::Shape;
+use tidewater_compute::Shape;
 use tidewater_host::Lanes;
 use tidewater_lanes::Clock;
 use tidewater_model::format::FormatError;

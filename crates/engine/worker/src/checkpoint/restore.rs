@@ -1,8 +1,7 @@
 //! Sharing out a checkpoint among workers that need not be the ones that saved it.
 
-use tidewater_compute::cores::Shape;
-use tidewater_compute::exchange::Peers;
-use tidewater_compute::lanes::refill::Line;
+use tidewater_compute::Shape;
+use tidewater_exchange::Peers;
 use tidewater_lanes::{Store, VertexRef};
 use tidewater_model::Rank;
 use tidewater_model::hash::Map;
@@ -10,6 +9,7 @@ use tidewater_placement::Strategy;
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::EpochError;
+use tidewater_shard::orphans::Line;
 
 use super::handover::Handover;
 use super::load::Loader;

@@ -9,13 +9,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use tidewater_compute::lanes::apply::Shard;
+use tidewater_exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use tidewater_graph::Journal;
 use tidewater_host::Task;
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
+use tidewater_shard::Shard;
 use zstd::bulk::Compressor;
 
 use super::load::Loader;

@@ -6,7 +6,7 @@
 use std::io::Read;
 
 use bytes::Bytes;
-use tidewater_compute::cores::Shape;
+use tidewater_compute::Shape;
 use tidewater_lanes::{Loading, Store};
 use tidewater_model::Rank;
 use tidewater_model::format::FormatError;

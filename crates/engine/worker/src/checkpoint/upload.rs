@@ -8,7 +8,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, StreamExt};
 use serde::Serialize;
-use tidewater_compute::cores::{Base, Encoded};
+use tidewater_compute::{Base, Encoded};
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
 use tidewater_model::Rank;
 use tidewater_model::format::append;

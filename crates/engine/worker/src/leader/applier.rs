@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_compute::directory::{MarkNotes, address, send_call_record};
-use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
+use tidewater_exchange::{Channel, Outbox, SendBuffers};
 use tidewater_host::{Host, LogError, LogName, RETRY_PAUSE};
 use tidewater_model::{CallRecord, Change, Position, Record, Update};
 use tidewater_protocol::control::{ControlState, Turns};
@@ -16,6 +15,7 @@ use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::sources::SourceFigures;
+use tidewater_shard::directory::{MarkNotes, address, send_call_record};
 
 use super::conditions::SentConditions;
 use super::full_run::{FullRun, is_large_backlog};

@@ -6,11 +6,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidewater_compute::directory::address;
-use tidewater_compute::exchange::SendBuffers;
+use tidewater_exchange::SendBuffers;
 use tidewater_host::Host;
 use tidewater_model::{Change, Position, Record, SourceChange, Time};
 use tidewater_protocol::epoch::Epoch;
+use tidewater_shard::directory::address;
 
 use super::import_wait::ImportWait;
 use super::plan::{Purpose, Wave};

@@ -4,11 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use tidewater_compute::publish::PINS_MAX;
 use tidewater_host::Watched;
 use tidewater_model::{Position, Superstep};
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
 use tidewater_protocol::sources::{SkippedMarks, Sources};
+use tidewater_publish::PINS_MAX;
 
 use super::conditions::UnmetConditions;
 use super::sequencer::Sequencer;

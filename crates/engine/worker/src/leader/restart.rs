@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_compute::exchange::Peers;
+use tidewater_exchange::Peers;
 use tidewater_model::Position;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::EpochError;
@@ -92,7 +92,7 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use tidewater_cluster::log::{Prefix, with_whole_log};
-    use tidewater_compute::exchange::in_memory;
+    use tidewater_exchange::in_memory;
     use tidewater_model::Record;
     use tidewater_protocol::control::{Chunks, ControlRecord};
     use tidewater_protocol::settings::Settings;

@@ -4,13 +4,14 @@
 //! it out. Meanwhile the survivors undo what came after the stable superstep. `journal/refills.md` has the reasons.
 
 use itertools::Itertools;
-use tidewater_compute::cores::Shape;
-use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
-use tidewater_compute::lanes::refill::{Loss, Refill};
+use tidewater_compute::Shape;
+use tidewater_compute::refill::Refill;
+use tidewater_exchange::{Channel, Outbox, SendBuffers};
 use tidewater_host::Address;
 use tidewater_lanes::Store;
 use tidewater_model::Rank;
 use tidewater_protocol::error::EpochError;
+use tidewater_shard::orphans::Loss;
 
 use super::Driver;
 use super::repair::Stable;

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidewater_compute::exchange::{Channel, Inbox, Outbox};
-use tidewater_compute::lanes::refill::Refill;
-use tidewater_compute::migrate::Moves;
-use tidewater_compute::publish::Published;
+use tidewater_compute::refill::Refill;
+use tidewater_exchange::{Channel, Inbox, Outbox};
 use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Proof, Summary, Traffic};
+use tidewater_publish::Published;
+use tidewater_shard::migrate::Moves;
 
 use super::Driver;
 use super::terms::BytesSent;

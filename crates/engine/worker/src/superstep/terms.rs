@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
+use tidewater_exchange::{Aggregate, Outbox, Peers};
 use tidewater_graph::ensure_parity;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;

@@ -8,7 +8,7 @@ mod network;
 mod run;
 mod worker;
 
-use tidewater_compute::exchange::{Peers, in_memory};
+use tidewater_exchange::{Peers, in_memory};
 use tidewater_lanes::CannotUndo;
 use tidewater_model::Rank;
 use tidewater_programs::{ModelFile, ProgramSpec};

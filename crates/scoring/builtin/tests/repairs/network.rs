@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_compute::exchange::Mailbox;
+use tidewater_exchange::Mailbox;
 use tidewater_host::{Address, Network, Service, Unreachable};
 
 /// Where a worker dies.

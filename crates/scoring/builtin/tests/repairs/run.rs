@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_compute::exchange::{Peers, in_memory};
-use tidewater_compute::lanes::refill::Loss;
+use tidewater_exchange::{Peers, in_memory};
 use tidewater_host::{Host, Lanes, MemoryCluster};
 use tidewater_lanes::Slot;
 use tidewater_model::{Rank, Superstep};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::settings::Settings;
+use tidewater_shard::orphans::Loss;
 
 use crate::calls::HUB;
 use crate::network::{Death, Link};

@@ -3,13 +3,10 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewater_compute::cores::Shape;
-use tidewater_compute::directory::{Checksums, address, send_call_record};
-use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
-use tidewater_compute::lanes::apply::Shard;
-use tidewater_compute::lanes::refill::{Loss, refill};
-use tidewater_compute::lanes::rounds::Programs;
-use tidewater_compute::migrate::Migrator;
+use tidewater_compute::Shape;
+use tidewater_compute::refill::refill;
+use tidewater_compute::rounds::Programs;
+use tidewater_exchange::{Channel, Outbox, Peers, SendBuffers};
 use tidewater_lanes::{BaseEncoder, Counts, Slot, Store};
 use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep};
@@ -17,6 +14,10 @@ use tidewater_placement::{LoadReport, LocalGraph, MigrationStep, Offer, Policy, 
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::homes::{BUCKETS, BucketRun, Holders};
+use tidewater_shard::Shard;
+use tidewater_shard::directory::{Checksums, address, send_call_record};
+use tidewater_shard::migrate::Migrator;
+use tidewater_shard::orphans::Loss;
 
 use crate::calls;
 

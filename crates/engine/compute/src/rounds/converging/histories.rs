@@ -5,13 +5,13 @@
 //! history with many changes has a list of its own instead, which is searched by halves and edited in place.
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_exchange::SendBuffers;
 use tidewater_graph::{Checked, PREFETCH_BATCH, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Word, is_same};
 use tidewater_protocol::error::EpochError;
 
-use crate::exchange::SendBuffers;
 use crate::limits::rounds_converging_histories::SHARED_CHANGES_MAX;
 use crate::rounds::slot_vec::{SlotVec, SlotView};
 use crate::rounds::view::Ids;

@@ -20,6 +20,7 @@ mod tests;
 use std::hash::Hash;
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, PREFETCH_BATCH, Slot, SlotSet};
 use tidewater_model::{Rank, Weights};
@@ -27,18 +28,17 @@ use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema, is_sa
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::HISTORY_BYTES_PER_SENT_BYTE;
+use tidewater_publish::{Publication, PublicationWriter};
 
 use self::agenda::{Agenda, Due};
 use self::histories::{Edit, Histories, NEVER, Round};
 use self::inspect::{Inspector, after};
 use super::open_ended::{Effort, OpenEnded};
-use super::publication::{Publication, PublicationWriter};
 use super::routing::{Recipient, Router, needed_after_moving};
 use super::vertex::OwnedVertex;
 use super::view::{Ids, SlotView, WeightChange};
 use super::visible::net_changes;
 use super::wire::{Keyed, known_slot};
-use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// How one exchange has changed the number of vertices whose values change in the round that is the limit.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tidewater_exchange::in_memory;
 use tidewater_model::{Change, Edge, VertexId};
 use tidewater_programs::{
     ConvergingContext, ConvergingProgram, NeighbourChange, ProgramSpec, ROUND_LIMIT_MAX, Row, Schema, ShortestPaths,
@@ -10,10 +11,9 @@ use tidewater_programs::{
 };
 use tidewater_protocol::results::{ProgramSet, Traffic};
 use tidewater_protocol::settings::Settings;
+use tidewater_shard::apply::Shard;
 
-use crate::exchange::in_memory;
-use crate::lanes::apply::Shard;
-use crate::lanes::rounds::Programs;
+use crate::rounds::Programs;
 use crate::rounds::catalog::Catalog;
 
 const SIZE: VertexId = 2_000;

@@ -14,6 +14,7 @@ mod tests;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::{EitherOrBoth, Itertools};
+use tidewater_exchange::{Aggregate, Channel, Outbox, SendBuffers};
 use tidewater_graph::{CannotUndo, UndoLog, UndoStep};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{HANDSET_USERS_MAX, UserCounts};
@@ -21,7 +22,6 @@ use tidewater_protocol::epoch::Homes;
 
 use self::filtered_table::FilteredTable;
 use self::pair_table::PairTable;
-use crate::exchange::{Aggregate, Channel, Outbox, SendBuffers};
 
 /// How many uses that may need an answer were reported in one exchange.
 #[derive(Clone, Copy, Pod, Zeroable)]

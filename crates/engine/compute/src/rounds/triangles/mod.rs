@@ -17,6 +17,7 @@ mod sides;
 use std::hash::Hash;
 
 use itertools::Itertools;
+use tidewater_exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Slot, SlotSet};
 use tidewater_model::hash::Map;
@@ -25,17 +26,16 @@ use tidewater_programs::{Schema, TriangleProgram};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::CREDIT_BYTES_PER_SENT_BYTE;
+use tidewater_publish::{Publication, PublicationWriter};
 
 use self::budget::ProbeBudget;
 use self::sides::{Side, Sides};
 use super::open_ended::{Effort, OpenEnded};
-use super::publication::{Publication, PublicationWriter};
 use super::slot_vec::SlotVec;
 use super::vertex::OwnedVertex;
 use super::view::{Ids, SlotView};
 use super::watch::note_progress;
 use super::wire::{Keyed, known_slot};
-use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// The stages, in their order. All workers are in the first that any has not finished.
 const SIZES: u32 = 0;
