@@ -18,7 +18,7 @@ use crate::control::{Cause, SwitchOff};
 use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
-const OWN_CRATES: [&str; 13] = [
+const OWN_CRATES: [&str; 14] = [
     "base/host",
     "engine/compute",
     "engine/exchange",
@@ -32,6 +32,7 @@ const OWN_CRATES: [&str; 13] = [
     "state/cluster",
     "state/protocol",
     "state/quorum",
+    "state/sources",
 ];
 
 static ABORTS: AtomicBool = AtomicBool::new(false);

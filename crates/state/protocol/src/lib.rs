@@ -25,6 +25,7 @@ pub mod rpc;
 pub mod settings;
 pub mod sickness;
 pub mod site;
-pub mod sources;
 pub mod store;
 pub mod term;
+
+pub use tidewater_sources as sources;

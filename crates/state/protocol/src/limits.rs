@@ -63,8 +63,3 @@ pub(crate) mod route {
     /// Up to this many, large messages go directly. Beyond it, connections between all pairs would cost too much memory.
     pub(crate) const BULK_DIRECT_WORKERS_MAX: usize = 128;
 }
-
-pub(crate) mod sources_imports {
-    /// An importer that dies never ends its import, so half are forgotten once there are more than this.
-    pub(crate) const OPEN_MAX: usize = 256;
-}

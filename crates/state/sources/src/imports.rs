@@ -7,7 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{FileIndex, Import, IndexRun, KnownFile, Position, RowClaim, Screening, Source, Time};
 
-use crate::limits::sources_imports::OPEN_MAX;
+/// An importer that dies never ends its import, so half are forgotten once there are more than this.
+const OPEN_MAX: usize = 256;
 
 /// An import that has begun and not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,7 +175,7 @@ mod tests {
     use tidewater_model::{FileSamples, SourceChange};
 
     use super::*;
-    use crate::sources::Sources;
+    use crate::Sources;
 
     fn source(number: u64) -> Source {
         Source::new(number.to_string()).unwrap()

@@ -3,6 +3,8 @@
 //! This is a pure function of the log, and part of every checkpoint. It refuses nothing that may have been
 //! acknowledged. Gateways do the refusing, by the [`Verdict`]s of their own copies.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod closed;
 mod feeds;
 mod imports;

@@ -86,7 +86,7 @@ mod tests {
     use tidewater_model::{KnownFile, SourceChange};
 
     use super::*;
-    use crate::sources::{SourcePage, SourceReport, Sources};
+    use crate::{SourcePage, SourceReport, Sources};
 
     const ROWS: u64 = 6;
 
