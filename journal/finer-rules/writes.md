@@ -169,7 +169,7 @@ Further ones wait, and open connections do not. A caller's first TLS message may
 A flood of packets has to be stopped in front of the gateway.
 
 A gateway without tokens cannot tell its clients apart and trusts them all, so only its totals apply, and nobody is slowed down.
-All these bounds are in [limits.rs](../../crates/serve/gateway/src/limits.rs).
+All these bounds are in [limits.rs](../../crates/serve/intake/src/limits.rs).
 
 ## Security and operations
 

@@ -11,26 +11,18 @@
 //! | `server` | Accepting connections, the middleware that every request passes, and the fast path of screenings |
 //! | `state` | The owners of all state, from which a handler extracts those that it needs |
 //! | `reads`, `writes` | Floors, pins and the forms of results; whether a write may be logged, and logging it |
-//! | `status`, `security`, `http` | Metrics and the timeline; tokens and the audit log; taking requests apart |
-//! | `cluster`, `budget` | The connection to the cluster; what one client may take, and shedding reads |
-//! | `parse` | From a request's body to a batch |
-//! | `refusal`, `limits` and the other files | What all of the above share |
+//! | `status` | Metrics and the timeline |
+//! | `cluster` | The connection to the cluster |
+//!
+//! Below them all is [`tidewater_intake`], which has the tokens, the budgets, the parsers and the refusals.
 
-mod budget;
 mod cluster;
-mod http;
-mod limits;
-mod parse;
 mod programs;
 mod reads;
-mod refusal;
 mod routes;
-mod security;
 mod server;
-mod stamps;
 mod state;
 mod status;
-mod wall_clock;
 mod writes;
 
 use std::sync::Arc;
@@ -38,6 +30,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use tidewater_frontend::ReadSources;
 use tidewater_host::{Host, Store};
+use tidewater_intake::{budget, http, limits, parse, refusal, security, stamps, wall_clock};
 use tidewater_protocol::error::ControlError;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;

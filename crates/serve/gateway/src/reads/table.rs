@@ -125,12 +125,6 @@ impl<C: Cell> Serialize for JsonRows<'_, C> {
     }
 }
 
-impl From<ParquetError> for Refusal {
-    fn from(error: ParquetError) -> Self {
-        Self::unavailable(error)
-    }
-}
-
 impl<C: Cell> Encoder<C> {
     pub fn new(format: ExportFormat, columns: Vec<Column>) -> Result<Self, Refusal> {
         let output = match format {

@@ -12,7 +12,7 @@ use tidewater_api::{
 use tidewater_cluster::control::Control;
 use tidewater_inquiry::Scorers;
 use tidewater_programs::{ModelFile, ProgramSpec};
-use tidewater_protocol::control::{ControlState, Trial, TrialError};
+use tidewater_protocol::control::{ControlState, Trial};
 use tidewater_records::Numbering;
 
 use crate::cluster::Cluster;
@@ -251,14 +251,5 @@ fn describe(state: &ControlState) -> Serving {
         programs: state.served().programs.iter().map(name).collect(),
         boundary: state.served().boundary,
         shadow,
-    }
-}
-
-impl From<TrialError> for Refusal {
-    fn from(error: TrialError) -> Self {
-        match error {
-            TrialError::NotInStep(_) | TrialError::NotCompared => Self::unavailable(error),
-            _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
-        }
     }
 }

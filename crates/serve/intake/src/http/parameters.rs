@@ -14,6 +14,7 @@ use utoipa::openapi::{OpenApi, RefOr};
 
 use crate::refusal::Refusal;
 
+/// [`ensure_known`], as middleware.
 pub async fn refuse_unknown(
     State(document): State<Arc<OpenApi>>,
     request: Request,
@@ -25,6 +26,7 @@ pub async fn refuse_unknown(
     Ok(next.run(request).await)
 }
 
+/// Refuses a query parameter that the API's description does not list for this route.
 pub fn ensure_known(document: &OpenApi, route: &str, request: &Request) -> Result<(), Refusal> {
     let Query(given) = Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map_err(Refusal::malformed)?;
     let known = || {

@@ -30,6 +30,7 @@ use crate::refusal::Refusal;
 /// Reads a body of one media type.
 pub type Parser = fn(&[u8], Clock, &mut Subscribers) -> Result<Batch, Refusal>;
 
+/// The parser for a body of this type.
 pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
     match media_type {
         "text/csv" => Ok(csv::parse),
@@ -41,6 +42,7 @@ pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
 
 /// Why a gateway may not know the present, and what to do about it.
 pub const CLOCKS_IN_DOUBT: &str = "the machines' clocks do not agree, with each other or with the last time that the cluster knew, or too few can be read";
+/// What to do when the cluster cannot tell the time.
 pub const CLOCKS_ADVICE: &str = "check the clocks, and that the workers run. If the clocks are right, as after a long stop, \
                                  run `tidewater advance now`";
 
@@ -49,6 +51,7 @@ pub const CLOCKS_ADVICE: &str = "check the clocks, and that the workers run. If 
 pub struct Clock {
     /// The time of an insert that brings none. `None` while the clocks are in doubt.
     pub now: Option<Time>,
+    /// Whether the cluster has a window.
     pub has_window: bool,
 }
 
@@ -63,6 +66,7 @@ impl Clock {
 
 /// What is wrong with one update.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
 pub enum Fault {
     #[error("`{0}` is missing")]
     Missing(&'static str),

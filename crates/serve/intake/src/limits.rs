@@ -11,6 +11,7 @@ use tidewater_query::SQL_BYTES_MAX;
 
 /// Something that requests hold, of which a gateway has only so much.
 #[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
 pub enum Resource {
     /// Those that have shown a token.
     Connections,
@@ -44,10 +45,12 @@ pub struct Budget {
     pub share: usize,
     /// For all together.
     pub total: usize,
+    /// What the amounts count.
     pub unit: &'static str,
 }
 
 impl Resource {
+    /// Every kind.
     pub const ALL: [Self; 14] = [
         Self::Connections,
         Self::Waits,
@@ -65,6 +68,7 @@ impl Resource {
         Self::LargeQueries,
     ];
 
+    /// How much of it there is.
     pub const fn budget(self) -> Budget {
         let (share, total, unit) = match self {
             Self::Connections => (2048, 16_384, "connections"),
@@ -124,6 +128,7 @@ pub const SOURCE_PAGE_COST: Duration = Duration::from_millis(2);
 
 /// Something that is kept for ever, of which a token may add much at once and then only a trickle.
 #[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
 pub enum Allowance {
     AuditLog,
     /// It binds analysts, and everyone's orders. Writers are otherwise trusted with the log's disk, since calls must
@@ -133,12 +138,14 @@ pub enum Allowance {
 }
 
 impl Allowance {
+    /// Every kind.
     pub const ALL: [Self; 3] = [Self::AuditLog, Self::UpdateLog, Self::Cases];
     /// What a token may add to each at once, which is about a million flags,
     pub const BURST_BYTES: u32 = 128 << 20;
     /// and from then on.
     pub const BYTES_PER_SECOND: u32 = 16 << 10;
 
+    /// The kind as a word.
     pub const fn name(self) -> &'static str {
         match self {
             Self::AuditLog => "the audit log",
@@ -236,9 +243,11 @@ pub const SMALL_BODY: BodyLimits =
 pub const INLINE_PARSE_BYTES_MAX: usize = 16 << 10;
 /// Chunks being unpacked at once: one for each core, within these bounds. Each takes up to 80 MB.
 pub const CHUNK_CHECKS_MIN: usize = 4;
+/// The upper of those bounds.
 pub const CHUNK_CHECKS_MAX: usize = 8;
 /// So many chunks that have been stored are logged without being unpacked again, if that is within this time.
 pub const DESCRIPTIONS_MAX: usize = 16;
+/// That time.
 pub const DESCRIPTION_AGE_MAX: Duration = Duration::from_secs(5);
 /// About what a row of a chunk takes on a disk.
 pub const STORED_ROW_BYTES: u64 = 10;

@@ -33,6 +33,7 @@ pub struct Connections {
 
 /// One connection's entry, until it is dropped.
 pub struct Connection {
+    /// Its place in the queue for threads.
     pub place: Arc<Place>,
     all: Connections,
     /// If this is a stream of HTTP/2, the connection that carries it.
@@ -55,6 +56,7 @@ struct AnonymousConnections {
 }
 
 impl Connections {
+    /// Counts a new connection as anonymous, and closes another such if there are too many.
     pub fn admit(&self, address: IpAddr) -> Connection {
         let (mut anonymous, closing) = (self.anonymous.lock(), Arc::<Notify>::default());
         if anonymous.count >= ANONYMOUS_CONNECTIONS_MAX {

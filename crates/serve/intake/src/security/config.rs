@@ -12,7 +12,7 @@ use super::tls::TlsFiles;
 pub struct GatewayConfig {
     /// Serve HTTPS with this certificate.
     pub tls: Option<TlsFiles>,
-    /// Require the tokens that [`issue_token`](crate::issue_token) put in this file. Without it, anyone who can connect may do anything.
+    /// Require the tokens that [`issue_token`](super::tokens::issue_token) put in this file. Without it, anyone who can connect may do anything.
     pub tokens_file: Option<PathBuf>,
     /// The requests that one token may make in a second, if not the default.
     pub token_request_rate: Option<NonZero<u32>>,

@@ -39,6 +39,7 @@ pub struct Security {
 }
 
 impl Security {
+    /// Reads the tokens, and opens the audit log.
     pub fn open(config: &GatewayConfig) -> Result<Self, FileError> {
         Ok(Self {
             tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?,
@@ -48,14 +49,17 @@ impl Security {
         })
     }
 
+    /// Whether callers need tokens.
     pub fn has_tokens(&self) -> bool {
         self.tokens.is_some()
     }
 
+    /// What is wrong with the file of tokens, if anything is.
     pub fn token_fault(&self) -> Option<TokenFault> {
         self.tokens.as_ref()?.fault()
     }
 
+    /// The audit log.
     pub fn audit(&self) -> &AuditLog {
         &self.audit
     }
@@ -76,6 +80,7 @@ impl Security {
         }
     }
 
+    /// Drops the accounts that nobody is using.
     pub fn forget_idle_accounts(&self) {
         self.budgets.forget_idle();
     }
@@ -95,7 +100,9 @@ impl Security {
 pub struct Caller {
     /// The name of its token, where the gateway uses tokens.
     pub name: Option<Arc<str>>,
+    /// Where the request came from.
     pub address: IpAddr,
+    /// What it is charged to.
     pub account: Arc<Account>,
     /// Whether it says that it is a feed of calls. That keeps out mistakes, and only a token keeps out malice.
     pub is_feed: bool,
@@ -118,6 +125,7 @@ impl Caller {
         self.role == Role::Analyst
     }
 
+    /// Refuses a caller who lacks this role.
     pub fn ensure_role(&self, needed: Role) -> Result<(), Refusal> {
         if self.role < needed {
             let detail = format!("this needs the role {needed}, and the token has the role {}", self.role);

@@ -16,9 +16,11 @@ use crate::refusal::Refusal;
 pub enum Hosts {
     /// Those that no attacker's DNS can answer for.
     Loopback,
+    /// Any name.
     Any,
 }
 
+/// Refuses what a page of another site has had a browser send.
 pub fn refuse_other_sites(hosts: Hosts, request: &Request) -> Result<(), Refusal> {
     check(hosts, request.uri().path(), request.headers()).map_err(|why| Refusal::new(StatusCode::FORBIDDEN, why))
 }

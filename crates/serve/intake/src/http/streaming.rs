@@ -15,6 +15,7 @@ use crate::refusal::Refusal;
 /// Where an export's bytes go. It holds the producer to the client's pace.
 pub struct BodySender(mpsc::Sender<Option<Bytes>>);
 
+/// Refuses a version of HTTP in which a stream that breaks off looks complete.
 pub fn ensure_framed(version: Version) -> Result<(), Refusal> {
     let why = "exports need HTTP/1.1, since in HTTP/1.0 a broken connection looks like the end";
     if version < Version::HTTP_11 { Err(Refusal::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, why)) } else { Ok(()) }
@@ -48,6 +49,7 @@ where
 }
 
 impl BodySender {
+    /// Waits until there is room for these bytes. It fails if the client has gone.
     pub async fn send(&self, bytes: Bytes) -> Result<(), Refusal> {
         self.0.send(Some(bytes)).await.map_err(|_| Refusal::unavailable("the client has gone"))
     }

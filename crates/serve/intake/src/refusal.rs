@@ -4,11 +4,13 @@ use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use parquet::errors::ParquetError;
 use tidewater_api::{Conflict, Problem};
 use tidewater_frontend::{OutcomeUnknown, ReadError};
 use tidewater_host::{LogError, StoreError};
 use tidewater_inquiry::InquiryError;
 use tidewater_model::{Position, Superstep, date};
+use tidewater_protocol::control::TrialError;
 use tidewater_protocol::sources::Void;
 use tidewater_query::QueryError;
 
@@ -16,6 +18,7 @@ use crate::stamps::stamp_headers;
 
 /// A request that was not carried out. The detail goes to the client alone, so it may quote what the client sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub struct Refusal {
     pub status: StatusCode,
     pub detail: String,
@@ -28,6 +31,7 @@ pub struct Refusal {
 }
 
 impl Refusal {
+    /// One with this status, and nothing but a detail.
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         Self {
             status,
@@ -172,6 +176,21 @@ impl From<QueryError> for Refusal {
 
 impl From<StoreError> for Refusal {
     fn from(error: StoreError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<TrialError> for Refusal {
+    fn from(error: TrialError) -> Self {
+        match error {
+            TrialError::NotInStep(_) | TrialError::NotCompared => Self::unavailable(error),
+            _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+        }
+    }
+}
+
+impl From<ParquetError> for Refusal {
+    fn from(error: ParquetError) -> Self {
         Self::unavailable(error)
     }
 }

@@ -66,6 +66,7 @@ impl RateLimiter {
         }
     }
 
+    /// Begins to measure time that is to be charged.
     pub fn timer(&self) -> Timer<'_> {
         Timer { limiter: self, began: Instant::now() }
     }

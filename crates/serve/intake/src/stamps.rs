@@ -8,6 +8,7 @@ use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamped};
 use tidewater_model::{Position, Superstep};
 use tidewater_protocol::results::Stamp;
 
+/// The headers that name a superstep and its cutoff.
 pub fn stamp_headers(superstep: Superstep, cutoff: Position) -> [(HeaderName, HeaderValue); 2] {
     [(SUPERSTEP_HEADER, superstep), (CUTOFF_HEADER, cutoff)]
         .map(|(name, number)| (HeaderName::from_static(name), number.into()))

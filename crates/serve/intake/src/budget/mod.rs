@@ -85,6 +85,7 @@ impl Budgets {
         Self { token_request_cost, total: Arc::new(total), accounts: Mutex::default() }
     }
 
+    /// A holder's account, which is opened if it has none.
     pub fn account(&self, holder: Holder) -> Arc<Account> {
         let open = |holder: &Holder| {
             let is_trusted = *holder == Holder::Everyone;
@@ -122,6 +123,7 @@ impl Budgets {
 }
 
 impl Account {
+    /// Whose it is.
     pub fn holder(&self) -> &Holder {
         &self.holder
     }
@@ -256,6 +258,7 @@ impl Lease {
 }
 
 /// The bytes of an answer, which count against their account until they have been sent and this is dropped.
+#[allow(missing_docs)]
 pub struct Unread {
     pub bytes: Bytes,
     pub _lease: Lease,

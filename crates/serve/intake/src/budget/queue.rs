@@ -85,6 +85,7 @@ impl Load {
 }
 
 impl Place {
+    /// That of a new connection.
     pub fn new(queue: &Arc<Queue>) -> Arc<Self> {
         let (task, is_taken, refused_at) = Default::default();
         Arc::new(Self { queue: Arc::clone(queue), task, is_taken, refused_at })

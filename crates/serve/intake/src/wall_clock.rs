@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use tidewater_model::Time;
 
+/// The seconds since 1970.
 pub fn unix_time() -> Time {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     since_1970.as_secs().try_into().unwrap_or(Time::MAX)

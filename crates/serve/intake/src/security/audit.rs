@@ -59,6 +59,7 @@ pub type Route<'a> = (&'a Method, &'a str);
 /// Something that must be accounted for.
 #[derive(Serialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
+#[allow(missing_docs)]
 pub enum Action<'a> {
     Flag(MarkLine<'a>),
     Clear(MarkLine<'a>),
@@ -123,6 +124,7 @@ struct Line<'a> {
     action: Action<'a>,
 }
 
+/// A gateway's record of who has done what.
 pub struct AuditLog {
     file: AuditFile,
     counts: Mutex<Counts>,
@@ -163,6 +165,7 @@ impl Drop for AwaitedMarks<'_> {
 pub struct RequestCounter(Subject);
 
 impl RequestCounter {
+    /// Counts one caller's requests to one route.
     pub fn new(caller: &Caller, (method, path): Route<'_>) -> Self {
         assert_eq!(Policy::of(path, Role::Reader), Policy::Counted);
         Self(Subject::new(caller, Activity::Requests(format!("{method} {path}"))))
@@ -170,6 +173,7 @@ impl RequestCounter {
 }
 
 impl AuditLog {
+    /// Opens the file, or makes it.
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
         // The file may be writable in a folder that is not.

@@ -72,11 +72,13 @@ impl<S: Send + Sync> FromRequest<S> for Upload {
 
 /// A whole body. It counts against its sender's budget until it is dropped.
 pub struct Received {
+    /// The whole body.
     pub bytes: Bytes,
     _held: Lease,
 }
 
 impl Received {
+    /// Reads it as JSON, if the request says that it is.
     pub fn json<T: DeserializeOwned>(&self, headers: &HeaderMap) -> Result<T, Refusal> {
         if media_type(headers) != "application/json" {
             return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body as application/json"));
@@ -86,6 +88,7 @@ impl Received {
 }
 
 impl Upload {
+    /// Waits for the whole body, within these limits.
     pub async fn receive(self, limits: BodyLimits) -> Result<Received, Refusal> {
         self.account.uploads.admit(Duration::ZERO).await;
         let late = || format!("the body did not arrive within {:?}; send less at a time", limits.arrival);

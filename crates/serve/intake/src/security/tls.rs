@@ -21,7 +21,8 @@ pub struct TlsFiles {
 }
 
 impl TlsFiles {
-    pub(crate) fn acceptor(&self) -> Result<TlsAcceptor, FileError> {
+    /// Reads the files, for a server.
+    pub fn acceptor(&self) -> Result<TlsAcceptor, FileError> {
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|why| FileError::new(&self.certificate, why))?;
         let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|why| FileError::new(&self.key, why))?;

@@ -71,6 +71,7 @@ impl FromStr for Role {
 
 /// What one line of the file allows. It is revoked when that line goes or changes.
 #[derive(Clone)]
+#[allow(missing_docs)]
 pub struct Grant {
     pub name: Arc<str>,
     pub role: Role,
@@ -80,7 +81,7 @@ pub struct Grant {
 /// Makes a token, adds its hash to `file`, and returns it. It cannot be found out again.
 ///
 /// ```
-/// use tidewater_gateway::{Role, issue_token};
+/// use tidewater_intake::security::tokens::{Role, issue_token};
 ///
 /// let folder = tempfile::tempdir()?;
 /// let token = issue_token(&folder.path().join("tokens"), "Rae", Role::Analyst)?;
@@ -107,6 +108,7 @@ fn hash(token: &str) -> [u8; 32] {
 
 /// What is wrong with the file. No line is quoted, since someone may have pasted a token into it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
 pub enum TokenFault {
     #[error("this gateway cannot read its file of tokens, so it admits nobody: {0}")]
     Unreadable(io::ErrorKind),
@@ -121,6 +123,7 @@ pub struct TokenFile {
 }
 
 impl TokenFile {
+    /// Reads the file.
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let text = fs::read(path).map_err(|why| FileError::new(path, why))?;
         let file = Self { path: path.into(), contents: RwLock::default() };
@@ -137,6 +140,7 @@ impl TokenFile {
         }
     }
 
+    /// What is wrong with it, if anything is.
     pub fn fault(&self) -> Option<TokenFault> {
         self.contents.read().fault.clone()
     }

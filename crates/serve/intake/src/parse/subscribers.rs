@@ -17,6 +17,7 @@ pub struct Subscribers {
 
 /// An id that a file would take for another subscriber, or for a filler. It stands only if the graph has it already.
 pub struct Doubt {
+    /// The id that it was read as.
     pub id: VertexId,
     /// The source and the `seq` of its update.
     pub update: (Source, u64),
@@ -34,6 +35,7 @@ pub(super) struct Origin<'a> {
 }
 
 impl Subscribers {
+    /// One that reads numbers in this way.
     pub fn new(numbering: Numbering) -> Self {
         Self { numbering, doubts: Vec::new() }
     }
