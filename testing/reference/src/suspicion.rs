@@ -118,11 +118,13 @@ pub struct Suspect {
     pub score: u64,
     /// Its level before the round that gave this score.
     pub earlier_level: u64,
+    /// The label that it passes on, if it is a bridge.
+    pub passed: Option<VertexId>,
 }
 
 impl Suspect {
     pub(crate) fn unscored(id: VertexId, earlier_level: u64) -> Self {
-        Self { community: id, score: 0, earlier_level }
+        Self { community: id, score: 0, earlier_level, passed: None }
     }
 
     pub(crate) fn level(self) -> u64 {
@@ -158,6 +160,7 @@ pub(crate) struct Seen {
     flagged: bool,
     level: u64,
     community: VertexId,
+    passed: Option<VertexId>,
 }
 
 impl Seen {
@@ -171,6 +174,7 @@ impl Seen {
             flagged,
             level: if size == Size::Hub { 0 } else { last.level() },
             community: last.community,
+            passed: last.passed,
         }
     }
 
@@ -258,7 +262,7 @@ impl Round<'_> {
     pub(crate) fn step(
         &self,
         id: VertexId,
-        flagged: bool,
+        (flagged, is_small): (bool, bool),
         last: Suspect,
         mut seen: Vec<Seen>,
         fields: &SeenFields,
@@ -283,10 +287,16 @@ impl Round<'_> {
             let sum = 500 + points;
             next.score = if sum > 800 { 800 + (sum - 800) / 4 } else { sum }.clamp(0, 1000) as u64;
         }
+        let close = || seen.iter().filter(|it| it.is_suspect() && (it.common > 0 || it.is("warm")));
         if next.level() >= 6 && !is_hub {
-            let close = seen.iter().filter(|it| it.is_suspect() && (it.common > 0 || it.is("warm")));
-            let labels = close.map(|it| it.community).chain([last.community]);
+            let passed = seen.iter().filter(|it| it.is("warm")).filter_map(|it| it.passed);
+            let labels = close().map(|it| it.community).chain(passed).chain([last.community]);
             next.community = labels.min_by_key(|&label| mix(label)).expect("it has a label of its own");
+        } else if self.version >= 5 && is_small {
+            let warm = close().filter(|it| it.is("warm")).count();
+            if warm >= 2 && 2 * warm >= seen.len() {
+                next.passed = close().map(|it| it.community).min_by_key(|&label| mix(label));
+            }
         }
         next
     }
@@ -343,7 +353,7 @@ pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
             let others = |users: &Vec<usize>| users.iter().filter(|&&user| user != v).map(see_user).collect();
             let handsets = handsets(v).filter_map(|handset| users.get(&handset)).map(others).collect();
             let fields = SeenFields { own: own[v].as_deref(), handsets };
-            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen, &fields)
+            round.step(graph.vertices()[v], (graph.flagged()[v], sizes[v] == Size::Small), last[v], seen, &fields)
         });
     }
     last

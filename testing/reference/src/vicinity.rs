@@ -122,7 +122,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
 
     /// Takes a subscriber's level after a round on trust. Later rounds' scores follow from that, but not their labels.
     pub fn assume_level(&mut self, id: VertexId, round: usize, level: u64) {
-        self.results.insert((round, id), Some(Suspect { community: id, score: 64 * level, earlier_level: 0 }));
+        self.results.insert((round, id), Some(Suspect { score: 64 * level, ..Suspect::unscored(id, 0) }));
     }
 
     /// Everyone whose level after a round has been worked out, with that level.
@@ -187,7 +187,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         }
         let sharable = self.is_small(id)?.then_some(&contacts[..]);
         let seen = all(contacts.iter().map(|contact| self.see(contact, sharable, round - 1)))?;
-        Some(self.rounds[round - 1].step(id, (self.is_flagged)(id), own, seen, &fields))
+        Some(self.rounds[round - 1].step(id, ((self.is_flagged)(id), sharable.is_some()), own, seen, &fields))
     }
 
     /// What a round sees of another user of a handset.

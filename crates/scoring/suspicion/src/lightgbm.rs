@@ -241,7 +241,7 @@ impl ImportedRound {
 impl Model {
     /// A model with these rounds, and with the built-in one's costly ranges.
     pub fn imported(rounds: &[ImportedRound]) -> Result<Self, ModelError> {
-        let model = Self::new(Version::Four, rounds.iter().map(|round| round.trees.clone()).collect())?;
+        let model = Self::new(Version::Five, rounds.iter().map(|round| round.trees.clone()).collect())?;
         Ok(model.with_costly(Self::built_in().costly().clone()))
     }
 }

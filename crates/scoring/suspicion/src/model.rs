@@ -33,6 +33,8 @@ pub(crate) enum Version {
     /// Hubs are scored by their [stand-ins](crate::stand_in), counts of those called are capped, and trees may ask
     /// about [fields](crate::fields). A subscriber is busy by its callers, more than by those whom it called.
     Four = 4,
+    /// The same scores. A [bridge](crate::program) passes labels between the suspects around it.
+    Five = 5,
 }
 
 impl Version {
@@ -41,12 +43,17 @@ impl Version {
         self != Self::Three
     }
 
+    #[inline]
+    pub fn has_bridges(self) -> bool {
+        self == Self::Five
+    }
+
     /// Who is busy, and so in no triangle.
     #[inline]
     pub fn triangle_limit(self) -> TriangleLimit {
         match self {
             Self::Three => TriangleLimit::Neighbours,
-            Self::Four => TriangleLimit::Callers,
+            Self::Four | Self::Five => TriangleLimit::Callers,
         }
     }
 
@@ -55,7 +62,7 @@ impl Version {
     pub fn seen(self, features: Features) -> Features {
         match self {
             Self::Three => features,
-            Self::Four => features::with_reach_capped(features),
+            Self::Four | Self::Five => features::with_reach_capped(features),
         }
     }
 }
@@ -92,7 +99,7 @@ pub enum ModelError {
     Bytes,
     #[error("it is not a model: {0}")]
     Malformed(serde_json::Error),
-    #[error("it is a model of version {0}, and this binary reads versions 3 and 4")]
+    #[error("it is a model of version {0}, and this binary reads versions 3 to 5")]
     Version(u32),
     #[error("it has {0} rounds, and a model has from 1 to {ROUNDS_MAX}")]
     Rounds(usize),
@@ -100,7 +107,7 @@ pub enum ModelError {
     Trees(usize),
     #[error("there is no feature {0:?}")]
     Feature(String),
-    #[error("its trees depend on the fields of calls, which needs version 4")]
+    #[error("its trees depend on the fields of calls, which needs version 4 or later")]
     Fields,
     #[error("its `costly` cannot be read: {0}")]
     Costly(String),
@@ -202,6 +209,7 @@ impl Model {
         let version = match version {
             3 => Version::Three,
             4 => Version::Four,
+            5 => Version::Five,
             other => return Err(ModelError::Version(other)),
         };
         let Body { costly, examples, rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;

@@ -268,3 +268,43 @@ mod tests {
         assert_eq!([common(65, 65), common(256, 0)], [[0, 1, 1]; 2]);
     }
 }
+
+impl Network {
+    /// TRIAL: labels of the suspects, and every round's level.
+    pub fn trial_rings(&self, model: &Model, flag: Option<usize>, mode: u32) -> (Vec<Option<u64>>, Vec<Vec<u8>>) {
+        use tidewater_model::hash::mix;
+        let mut standings = self.first_standings.clone();
+        if let Some(s) = flag { standings[s] = Standing::new(0, true, false); standings = self.sized(&standings); }
+        let rule = Rule { notable: NOTABLE_LEVEL, version: model.version(), suspects_round: Some(model.rounds()) };
+        let mut labels: Vec<Option<u64>> = vec![None; self.ids.len()];
+        let mut levels = Vec::new();
+        for round in 1..=model.rounds() {
+            let before = standings.clone();
+            self.advance(round, rule, model.trees(round), &mut standings);
+            if mode == 1 {
+                let hidden = Vec::from_iter(before.iter().map(|it| it.unflagged()));
+                for s in (0..self.ids.len()).filter(|&s| before[s].is_flagged() || self.links(s).iter().any(|l| before[l.other()].is_flagged())) {
+                    let score = self.features(round, rule, s, &hidden).map_or(0, |f| model.score(round, &f));
+                    if before[s].after(score).level() > standings[s].level() { standings[s] = before[s].after(score); }
+                }
+            }
+            labels = (0..self.ids.len()).map(|s| {
+                let links = self.links(s);
+                if standings[s].is_hub() { return None; }
+                let warm = || links.iter().filter(|l| features::is_warm(l.weights()) && before[l.other()].shown().is_suspect());
+                let carries = || match mode {
+                    2 => warm().count() >= 2 && 2 * warm().count() >= links.len(),
+                    3 => warm().count() >= 3,
+                    4 => warm().count() >= 2 && warm().any(|l| before[l.other()].is_flagged()),
+                    5 => warm().count() >= 2 && 2 * links.iter().filter(|l| before[l.other()].shown().is_suspect()).count() >= links.len(),
+                    _ => false,
+                };
+                if !(standings[s].is_suspect() || !standings[s].is_large() && carries()) { return None; }
+                let close = links.iter().filter(|l| l.common > 0 || features::is_warm(l.weights())).filter_map(|l| labels[l.other()]);
+                close.chain([labels[s].unwrap_or(mix(self.ids[s]))]).min()
+            }).collect();
+            levels.push(standings.iter().map(|it| it.level()).collect());
+        }
+        (labels.iter().zip(&standings).map(|(l, s)| l.filter(|_| s.is_suspect())).collect(), levels)
+    }
+}

@@ -1,4 +1,8 @@
 //! The score as a vertex program.
+//!
+//! Suspects pass labels to each other, and through *bridges*: numbers that are no suspects, but whose contacts mostly
+//! are, such as the one that a whole crew rings. A bridge's own level hovers about that of a suspect, and any flag nearby
+//! may tip it, so a ring must not depend on that level.
 
 use std::hash::{Hash, Hasher};
 
@@ -26,6 +30,10 @@ const UNSCORED: Margin = 1;
 const CROWDED: Margin = 2;
 /// Fewer suspects than this are not listed as a ring.
 const RING_SIZE_MIN: u64 = 3;
+/// A bridge has so many warm suspects, and they are half of its contacts or more.
+const BRIDGED_MIN: usize = 2;
+/// The label with the greatest hash, which nobody ever takes from a contact.
+const WEAKEST_LABEL: VertexId = 0x3162_8AF6_7B21_31AB;
 
 /// The program `suspicion`, with its model.
 #[derive(Clone, Debug)]
@@ -46,10 +54,16 @@ pub struct Value {
 
 impl Value {
     /// Only a suspect keeps a label. Anyone else's is its own id, which would take room, and time to look up. A
-    /// hub has no label, and keeps its level in that place, where no contact looks.
+    /// hub has no label, and keeps its level in that place, where no contact looks. A bridge keeps the label that it
+    /// passes on, in a form in which all zeros pass on nothing.
     #[inline]
     fn new(standing: Standing, label: Option<VertexId>) -> Self {
-        let label = if standing.is_hub() { standing.level().into() } else { label.unwrap_or(0) };
+        let label = match label {
+            _ if standing.is_hub() => standing.level().into(),
+            Some(label) if standing.is_suspect() => label,
+            Some(passed) => passed ^ WEAKEST_LABEL,
+            None => 0,
+        };
         Self { low: label << 8 | u64::from(bytemuck::cast::<_, u8>(standing.shown())), high: (label >> 56) as u8 }
     }
 
@@ -67,7 +81,19 @@ impl Value {
 
     #[inline]
     fn label(self) -> Option<VertexId> {
-        self.standing().is_suspect().then_some(self.low >> 8 | u64::from(self.high) << 56)
+        self.standing().is_suspect().then_some(self.label_bits())
+    }
+
+    /// What it passes on, if it is a bridge.
+    #[inline]
+    fn passed_label(self) -> Option<VertexId> {
+        let (standing, bits) = (self.standing(), self.label_bits());
+        (bits != 0 && !standing.is_suspect() && !standing.is_hub()).then_some(bits ^ WEAKEST_LABEL)
+    }
+
+    #[inline]
+    fn label_bits(self) -> u64 {
+        self.low >> 8 | u64::from(self.high) << 56
     }
 }
 
@@ -124,7 +150,8 @@ impl Suspicion {
         sees_suspects && vertex.shared_handsets().any(|others| others.suspects > 0)
     }
 
-    /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to.
+    /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to,
+    /// and those that its bridges pass on. A bridge gets the label that it is to pass on.
     #[inline]
     fn round(&self, round: usize, vertex: &impl VertexContext<Value>) -> (u16, Option<VertexId>) {
         let own = vertex.value().standing();
@@ -146,7 +173,7 @@ impl Suspicion {
         }
 
         // Labels are compared while features are counted, so that contacts are read only once.
-        let mut least_hash = u64::MAX;
+        let (mut least_hash, mut least_passed_hash, mut warm_suspects) = (u64::MAX, u64::MAX, 0);
         let mut quiet = features::Quiet::default();
         vertex.visit_quiet_neighbours(
             #[inline(always)]
@@ -156,13 +183,24 @@ impl Suspicion {
             let standing = neighbour.standing().seen(is_crowded);
             if standing.is_suspect() && (common > 0 || features::is_warm(weights)) {
                 least_hash = neighbour.label().map(mix).into_iter().fold(least_hash, u64::min);
+                warm_suspects += usize::from(features::is_warm(weights));
+            } else if let Some(label) = neighbour.passed_label().filter(|_| features::is_warm(weights)) {
+                least_passed_hash = least_passed_hash.min(mix(label));
             }
             Contact { weights, common: common.into(), standing }
         });
         let features = self.model.version().seen(features::count_after(own, &quiet, contacts.map(|it| (it, 1))));
         let score = self.model.score(round, &features::with_fields(features, &self.fields(vertex)));
-        let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
-        (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
+        if own.after(score).is_suspect() {
+            let own_hash = mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
+            return (score, Some(unmix(least_hash.min(least_passed_hash).min(own_hash))));
+        }
+        let is_bridge = warm_suspects >= BRIDGED_MIN
+            && 2 * warm_suspects >= vertex.degree()
+            && !own.is_large()
+            && round < self.model.rounds()
+            && self.model.version().has_bridges();
+        (score, is_bridge.then(|| unmix(least_hash)))
     }
 }
 
@@ -318,5 +356,18 @@ mod tests {
         let (standing, label) = (Standing::new(100, true, false).after(SCORE_MAX), Some(0xfedc_ba98_7654_3211));
         let value = Value::new(standing, label);
         assert_eq!((value.standing(), value.label()), (standing, label));
+    }
+
+    #[test]
+    fn a_bridge_passes_on_any_label_that_could_be_taken_and_nobody_else_passes_one() {
+        assert_eq!(mix(WEAKEST_LABEL), u64::MAX);
+        let plain = Standing::new(5, false, false);
+        for label in [0, 1, u64::MAX, WEAKEST_LABEL ^ 1] {
+            let value = Value::new(plain, Some(label));
+            assert_eq!((value.standing(), value.label(), value.passed_label()), (plain, None, Some(label)));
+        }
+        let hub = Standing::new(2_000, false, false).after(SCORE_MAX);
+        let others = [Value::new(plain, None), Value::new(hub, None), Value::new(plain.after(SCORE_MAX), Some(7))];
+        assert_eq!(others.map(Value::passed_label), [None; 3]);
     }
 }

@@ -56,7 +56,7 @@ async fn check_all_rounds(
         let mut vicinity = vicinity(sampler, trees);
         if let Some(results) = work_out(&mut vicinity, cluster, &[id], trees.rounds(), contacts_max).await? {
             let (row, expected) = (cluster.rows(NAME, &[id]).await?[0], results[0]);
-            let found = Suspect { community: row.community, score: row.score, earlier_level: row.level };
+            let found = Suspect { community: row.community, score: row.score, earlier_level: row.level, ..expected };
             ensure(found == expected && row.flagged == sampler.is_flagged(id), &row, &expected)?;
             scores.push(expected.score);
         }
@@ -224,7 +224,7 @@ mod tests {
     fn scored(model: Model, trees: &Trees) -> (Held, Sampler) {
         let (mut held, sampler) = Held::after_a_stream(model);
         let results = held.graph.vertices().iter().zip(suspicion(&held.graph, trees)).map(|(&id, it)| {
-            let Suspect { community, score, earlier_level: level } = it;
+            let Suspect { community, score, earlier_level: level, .. } = it;
             Row { id, community, score, flagged: sampler.is_flagged(id), level, risk: 0 }
         });
         held.rows = results.collect();

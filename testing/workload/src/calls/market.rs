@@ -122,6 +122,12 @@ impl Market {
         }
     }
 
+    /// The same, where this share of all crews are [services](super::Trade::Service).
+    pub fn with_services(mut self, share: f64) -> Self {
+        self.styles.services = share;
+        self
+    }
+
     /// What the members of a crew do.
     pub fn role(&self, crew: u64) -> Role {
         self.styles.role(crew).0

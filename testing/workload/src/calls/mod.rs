@@ -11,6 +11,7 @@ mod market;
 mod numbers;
 mod phone;
 mod role;
+mod services;
 mod style;
 
 use tidewater_model::{CallRecord, Edge, Fields, Time, VertexId};

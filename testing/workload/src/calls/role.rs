@@ -37,6 +37,8 @@ pub enum Trade {
     Expatriate,
     /// A meter or a tracker that texts its owner, or a service that texts everyone.
     Machine,
+    /// Any of the many services that ring strangers. Only a [crowded](crate::Survey::is_crowded) society has them.
+    Service,
 }
 
 impl Trade {
@@ -63,6 +65,7 @@ impl Trade {
             Self::Traveller => "traveller",
             Self::Expatriate => "expatriate",
             Self::Machine => "machine",
+            Self::Service => "service",
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The terms in which every crew's behaviour is described, and which styles a market has.
 
 use super::phone::Talk;
-use super::{Camouflage, Role, Trade, frauds, look_alikes};
+use super::{Camouflage, Role, Trade, frauds, look_alikes, services};
 use crate::people::{Day, WEEK};
 use crate::rng::Rng;
 
@@ -151,6 +151,8 @@ pub(super) struct Styles {
     totals: [f64; CREWS.len()],
     per_trade: u32,
     camouflage: Option<Camouflage>,
+    /// The share of all crews that are [services](Trade::Service).
+    pub services: f64,
     rng: Rng,
 }
 
@@ -162,11 +164,16 @@ impl Styles {
             total += crews * if is_varied { rng.log_between(least, 2.5) } else { 1.0 };
             total
         });
-        Self { totals, per_trade: if is_varied { 1 + rng.below(4) } else { USUAL_STYLES }, camouflage, rng }
+        let per_trade = if is_varied { 1 + rng.below(4) } else { USUAL_STYLES };
+        Self { totals, per_trade, camouflage, services: 0.0, rng }
     }
 
     /// A crew's role, and the generator of its style.
     pub fn role(&self, crew: u64) -> (Role, Rng) {
+        let mut service = self.rng.of(2).of(crew);
+        if service.chance(self.services) {
+            return (Role::in_crew(crew, Trade::Service, Camouflage::None), service);
+        }
         let mut rng = self.rng.of(0).of(crew);
         let choice = rng.unit() * self.totals[CREWS.len() - 1];
         let (trade, _) = CREWS[self.totals.partition_point(|&total| total < choice)];
@@ -197,6 +204,7 @@ impl Styles {
             Trade::Traveller => look_alikes::travellers(usual, rng),
             Trade::Expatriate => look_alikes::expatriates(usual, rng),
             Trade::Machine => look_alikes::machines(usual, rng),
+            Trade::Service => services::any(usual, rng),
         };
         (role, style)
     }

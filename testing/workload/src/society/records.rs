@@ -14,6 +14,8 @@ use crate::{InvalidWorkload, START_TIME};
 
 /// Crews' own numbers have indexes from here on, beyond those of any resident or newcomer.
 const FIRST_MEMBER: u32 = 1 << 30;
+/// The share of a crowded society's crews that are services.
+const SERVICES_SHARE: f64 = 0.5;
 
 /// Some days of one operator's call records, its flags, and the truth about it.
 ///
@@ -48,6 +50,8 @@ pub struct Survey {
     pub days: u32,
     /// Whether it has the [rings](crate::Trade::Ring) of a society without fields too.
     pub has_rings: bool,
+    /// Whether it also has [services](crate::Trade::Service), and about as many of them as of all other crews.
+    pub is_crowded: bool,
     /// Another period has the same people, habits and styles, with other crews and other calls.
     pub period: u32,
 }
@@ -55,7 +59,8 @@ pub struct Survey {
 impl Survey {
     /// A week with the five frauds.
     pub const fn new(subscribers: u32, seed: u64) -> Self {
-        Self { subscribers, seed, background: None, camouflage: None, days: WEEK, has_rings: false, period: 0 }
+        let (background, camouflage) = (None, None);
+        Self { subscribers, seed, background, camouflage, days: WEEK, has_rings: false, is_crowded: false, period: 0 }
     }
 }
 
@@ -93,12 +98,13 @@ impl Records {
         let Survey { subscribers, seed, days, .. } = survey;
         within("the number of days", days.into(), 1.0..=366.0)?;
         within("the period", survey.period.into(), 0.0..=500.0)?;
-        let market = Market::new(subscribers, seed, true, survey.camouflage);
+        let services = if survey.is_crowded { SERVICES_SHARE } else { 0.0 };
+        let market = Market::new(subscribers, seed, true, survey.camouflage).with_services(services);
         let (society, people) = Society::without_edges(survey, market.first_number)?;
         let mut habits = Rng::new(seed, Purpose::Crews);
         let rng = habits.of(survey.period.into());
         let mut residents = Residents { people, market: &market };
-        let count = (f64::from(subscribers) / habits.log_between(110.0, 500.0)) as u64;
+        let count = (f64::from(subscribers) / habits.log_between(110.0, 500.0) / (1.0 - services)) as u64;
         let ids = (0..count).map(|crew| u64::from(survey.period) * count + crew);
         let crews = Vec::from_iter(ids.map(|id| Crew::new(&market, id, days, &mut residents, rng.of(id))));
         let members = crews.iter().flat_map(|crew| crew.numbers().enumerate().map(move |(at, id)| (id, (crew, at))));

@@ -42,7 +42,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let model = train_anew(&plain, &TREES, progress)?.with_costly(COSTLY.parse()?);
     drop(plain);
 
-    let mut with_fields = make(SOCIETIES_WITH_FIELDS, |seed| networks::society_with_fields(seed, model.costly()));
+    let mut with_fields = make(SOCIETIES_WITH_FIELDS, |seed| networks::society_with_fields(seed, true, model.costly()));
     with_fields.extend(make(WORLDS_WITH_FIELDS, |seed| networks::world_with_fields(seed, model.costly())));
     let model = train_for_fields(&model, &with_fields, &TREES_FOR_FIELDS, progress)?;
     std::fs::write(&path, model.encode())?;

@@ -6,7 +6,7 @@ use tidewater_model::hash::mix_all;
 use tidewater_model::{CallKind, Edge, Fields, GivenFields, Time, VertexId, Window};
 use tidewater_programs::{Prefixes, TRIANGLE_DEGREE_MAX};
 use tidewater_suspicion::{ActivitiesBuilder, Input, Labelled, Network};
-use tidewater_workload::{Call, CallFields, Model, Records, Role, Share, Society, Survey, World};
+use tidewater_workload::{Call, CallFields, Model, Records, Role, START_TIME, Share, Society, Survey, World};
 
 const SUBSCRIBERS: u32 = 10_000;
 /// A society with fields has a row for each call, and more kinds of people, so it pays to have more and smaller ones.
@@ -18,6 +18,7 @@ const USUAL_ONE_IN: u64 = 4;
 const RINGS_PERCENT: u64 = 20;
 const LONE_CALLER: VertexId = 1 << 61;
 const SHORT_BURSTERS: [VertexId; 2] = [LONE_CALLER + (1 << 20), LONE_CALLER + (2 << 20)];
+const STEADY_CALLERS: [VertexId; 2] = [LONE_CALLER + (3 << 20), LONE_CALLER + (4 << 20)];
 const DAY_SECONDS: Time = 86_400;
 const WEEK_DAYS: u32 = 7;
 /// How many days of calls a society has.
@@ -74,9 +75,31 @@ fn add_short_bursts(seed: u64, calls: &mut Vec<Call>) {
     }
 }
 
+/// Adds numbers that make like calls to strangers round the clock, for some days. Trees may take points for being steady,
+/// as most lawful services are, so without these an attack would cease to be an alert by going on.
+fn add_steady_callers(seed: u64, days_max: u32, calls: &mut Vec<Call>) {
+    for src in STEADY_CALLERS {
+        let draw = |what: u64, count: u64| mix_all([seed, src, what]) % count;
+        let Call { fields, .. } = calls[draw(0, calls.len() as u64) as usize];
+        let fields = match draw(1, 4) {
+            0 => Fields { kind: CallKind::Sms, duration: 0, is_answered: true, ..fields },
+            _ => fields,
+        };
+        let fields = if draw(2, 2) == 0 { Fields { imei: src, ..fields } } else { Fields { imei: 0, cell: 0, ..fields } };
+        let victims = 14 + draw(3, 4 << draw(4, 7));
+        let new_each_day = victims * draw(5, 3) / 2;
+        for day in 0..=draw(6, days_max.min(WEEK_DAYS).into()) {
+            for nth in 1 + day * new_each_day..=victims + day * new_each_day {
+                let age = day * u64::from(DAY_SECONDS) + mix_all([seed, src, day, nth]) % u64::from(DAY_SECONDS);
+                calls.push(Call { src, dst: src + nth, time: START_TIME - 1 - age as Time, fields, is_in_role: true });
+            }
+        }
+    }
+}
+
 /// However often it rings each stranger, or redialling would make it innocent.
 fn is_fraudulent_lone_caller(seed: u64, id: VertexId) -> bool {
-    SHORT_BURSTERS.contains(&id) || (id == LONE_CALLER && chance(seed, 14, 92))
+    SHORT_BURSTERS.contains(&id) || STEADY_CALLERS.contains(&id) || (id == LONE_CALLER && chance(seed, 14, 92))
 }
 
 /// Has each caller ring strangers until it has over 64 contacts. Without such examples, a ring's member loses its
@@ -109,10 +132,10 @@ fn model(seed: u64) -> Model {
     Model { varied: !is_usual(seed), ..Model::new(SUBSCRIBERS, seed) }
 }
 
-pub fn society_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
+pub fn society_with_fields(seed: u64, is_crowded: bool, costly: &Prefixes) -> Labelled {
     let days = HISTORIES[mix_all([seed, 0]) as usize % HISTORIES.len()];
     let has_rings = chance(seed, 1, RINGS_PERCENT);
-    let survey = Survey { days, has_rings, ..Survey::new(SUBSCRIBERS_WITH_FIELDS, seed) };
+    let survey = Survey { days, has_rings, is_crowded, ..Survey::new(SUBSCRIBERS_WITH_FIELDS, seed) };
     let Records { mut calls, mut flags, roles, .. } = Records::new(survey).expect("the size is allowed");
     if !has_rings && chance(seed, 8, 35) {
         flags.clear();
@@ -120,6 +143,7 @@ pub fn society_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
     // A short history is that of a short window, or of a cluster's first days.
     let window_days = if chance(seed, 2, 50) { days } else { days.max(WEEK_DAYS) };
     add_short_bursts(seed, &mut calls);
+    add_steady_callers(seed, days, &mut calls);
     if chance(seed, 17, 50) {
         add_lone_callers_calls(seed, &mut calls);
     }
