@@ -206,6 +206,8 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [score-cost](score-cost.md) | Why the learned score was late, who it need not score, and the shapes of calls that cost it most | |
 | [training](training.md) | A learned score that travels: its generator, learning from flags, real labels, and dense rings | Partly superseded by [learning-from-nothing](learning-from-nothing.md) |
 | [learning-from-nothing](learning-from-nothing.md) | Fewer constraints, three rounds, a teacher that learns from flags alone, the review queue, and imported models | |
+| [a-model-for-crowds](a-model-for-crowds.md) | A built-in model that knows lawful services, bridges between suspects, and why the fall at the 256th contact stays | |
+| [when-training-does-not-help](when-training-does-not-help.md) | Keeping the built-in model unless held-out flags show a gain | |
 | [judging-a-model-by-new-outcomes](judging-a-model-by-new-outcomes.md) | Judging a model only by outcomes that it has not seen | |
 | [reasons](reasons.md) | Where a cluster keeps its model, how a learned score is explained, and sentences that can be counted | |
 | [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain | |

@@ -1,4 +1,4 @@
-"""Lawful callers of many strangers, of kinds that the built-in model never saw, and more of them than there is fraud."""
+"""Lawful callers of many strangers, and more of them than there is fraud. The built-in model knows similar ones."""
 
 from honest import acquaint, live, ring_strangers
 from week import COMMON_ABROAD, HOUR, RARE_ABROAD, Sim, Week

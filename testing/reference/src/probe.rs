@@ -29,5 +29,5 @@ pub fn model_of_every_field(rounds: u64, seed: u64) -> String {
         });
         Value::from_iter(trees)
     };
-    json!({"version": 4, "costly": "1+88216", "rounds": Vec::from_iter((0..rounds).map(round))}).to_string()
+    json!({"version": 5, "costly": "1+88216", "rounds": Vec::from_iter((0..rounds).map(round))}).to_string()
 }

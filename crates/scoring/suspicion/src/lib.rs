@@ -46,5 +46,5 @@ pub use scorer::SuspicionScorer;
 pub use standing::ALERT_SCORE;
 pub use training::{
     Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, FeatureRow, FlagRecall, Input, Labelled, Lesson,
-    Method, NewAlert, Passes, Quality, Recall, Signs, Start, train_anew, train_for_fields, train_trial,
+    Method, NewAlert, Passes, Quality, Recall, Signs, Start, train_anew, train_for_fields,
 };

@@ -31,6 +31,11 @@ fn scores_equal_the_reference() {
     }
 }
 
+/// The built-in trees, without bridges.
+fn version_4() -> String {
+    Model::built_in().encode().replacen(r#""version":5"#, r#""version":4"#, 1)
+}
+
 /// The built-in trees for calls without fields.
 fn version_3() -> String {
     let mut file: serde_json::Value = Model::built_in().encode().parse().expect("a model is JSON");
@@ -93,15 +98,16 @@ fn the_program_training_and_the_reference_agree_on_hubs_and_versions_differ_only
         let flagged = graph.vertices().iter().zip(graph.flagged()).filter(|(_, is)| **is).map(|(&id, _)| id);
         let network = Network::new(graph.edges().to_vec(), &Vec::from_iter(flagged), &[1]);
 
-        let [_, old, new] = [version_3(), version_3_with_caps(), Model::built_in().encode()].map(|file| {
-            let expected = reference::Program::Suspicion(Trees::parse(&file).unwrap()).run(&graph);
-            let model: Model = file.parse().unwrap();
-            assert!(network.scores(&model).into_iter().map(u64::from).eq(expected.rows().map(|(_, row)| row[1])));
-            let found = plain::run(&Suspicion::new(model), &plain_graph).unwrap();
-            assert!(found.rows.values().zip(expected.rows()).all(|(found, (_, row))| found.starts_with(row)));
-            assert!(found.ranking.iter().copied().eq(expected.ranking()));
-            found
-        });
+        let [_, old, new, _] =
+            [version_3(), version_3_with_caps(), version_4(), Model::built_in().encode()].map(|file| {
+                let expected = reference::Program::Suspicion(Trees::parse(&file).unwrap()).run(&graph);
+                let model: Model = file.parse().unwrap();
+                assert!(network.scores(&model).into_iter().map(u64::from).eq(expected.rows().map(|(_, row)| row[1])));
+                let found = plain::run(&Suspicion::new(model), &plain_graph).unwrap();
+                assert!(found.rows.values().zip(expected.rows()).all(|(found, (_, row))| found.starts_with(row)));
+                assert!(found.ranking.iter().copied().eq(expected.ranking()));
+                found
+            });
         let changed = old.rows.values().zip(new.rows.values()).filter(|(old, new)| old[..5] != new[..5]);
         let changed = Vec::from_iter(changed.map(|(&[.., unscored], _)| unscored));
         let are_all_hubs = changed.iter().all(|&unscored| unscored == 1);

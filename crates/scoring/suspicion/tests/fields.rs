@@ -125,3 +125,23 @@ fn a_model_of_release_0_1_0_sees_no_fields() {
     let without = scene.network.clone().with_activities(&Default::default(), |_| Activity::default());
     assert_eq!(scene.scores(file), without.scores(&file.parse().unwrap()));
 }
+
+/// The number that a crew rings hovers about the level of a suspect, and a flag on a member moves it either way.
+#[test]
+fn a_crew_that_rings_one_number_is_one_ring_whichever_members_are_flagged() {
+    let file = Model::built_in().with_costly("1+88216".parse().unwrap()).encode();
+    let given = GivenFields { duration: Some(1_500), ..GivenFields::default() };
+    for (size, calls) in [3, 6, 12].into_iter().flat_map(|size| [8, 30].map(|calls| (size, calls))) {
+        let call = |src, nth: u32| (Edge { src, dst: 882_160_000, weight: 1, time: START - 900 * nth }, given);
+        let members = Vec::from_iter((0..size).map(|nth| 44_000_000 + nth));
+        for flags in 0..3 {
+            let calls = members.iter().flat_map(|&src| (0..calls).map(move |nth| call(src, nth)));
+            let scene = Scene::new(calls.collect(), &members[..flags], &[]);
+            scene.scores(&file);
+            let found = plain::run(&Suspicion::new(file.parse().unwrap()), &scene.plain).unwrap();
+            let labels = Vec::from_iter(members.iter().map(|member| found.rows[member][0]));
+            let is_one_ring = found.ranking.len() == 1 && labels.iter().all(|&label| label == labels[0]);
+            assert!(is_one_ring, "{size} members and {flags} flags: {labels:?}");
+        }
+    }
+}

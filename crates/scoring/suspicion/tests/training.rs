@@ -5,6 +5,7 @@ use tidewater_model::{Edge, VertexId};
 use tidewater_suspicion::{
     ALERT_SCORE, Evidence, Input, Labelled, Method, Model, ModelError, Network, Passes, Signs, Start,
 };
+use tidewater_workload::{self as workload, Share, World};
 
 const PEOPLE: u64 = 6_000;
 
@@ -243,6 +244,18 @@ fn flags_that_a_coin_chose_leave_the_model_alone() {
     let lesson = Evidence::new(scene.edges, &flags, &[]).learn(&built_in, &built_in, None, &|| {}).unwrap();
     assert_eq!(lesson.method, Method::Tuned(Some(Passes::None)), "{:#?}", lesson.recalls);
     assert!(lesson.model == built_in);
+}
+
+#[test]
+fn a_few_flags_that_show_no_gain_leave_the_model_alone_unless_a_method_is_asked_for() {
+    let world = World::new(workload::Model { varied: true, ..workload::Model::new(30_000, 9_004) }).unwrap();
+    let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
+    let (truth, built_in) = (Labelled::new(network, |id| world.ring_of(id).is_some()), Model::built_in());
+    let [chosen, asked] =
+        [None, Some(Method::Tuned(None))].map(|it| truth.evidence().learn(&built_in, &built_in, it, &|| {}).unwrap());
+    assert!(chosen.is_outdone && chosen.model == built_in, "{:?}", chosen.recalls);
+    let [kept, ruined] = [chosen, asked].map(|it| truth.quality(&it.model).recall_at_few_false_alarms.unwrap());
+    assert!(ruined < kept - 0.3, "{kept} and {ruined}");
 }
 
 #[test]

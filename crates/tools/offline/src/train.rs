@@ -139,24 +139,29 @@ fn from_outcomes(labelled: &Labelled, built_in: &Model, served: &Model) -> Resul
     let tuned = labelled.trial(built_in, Start::Trees, progress)?;
     let fresh = labelled.trial(built_in, Start::Nothing, progress)?;
     let is_fresh = fresh.recall_at_few_false_alarms > tuned.recall_at_few_false_alarms.map(|it| it + FRESH_GAIN_MIN);
-    let model = labelled.tune(built_in, if is_fresh { Start::Nothing } else { Start::Trees }, progress)?;
+    let (start, trained) = if is_fresh { (Start::Nothing, fresh) } else { (Start::Trees, tuned) };
+    let is_no_worse = trained.recall_at_few_false_alarms >= labelled.quality(built_in).recall_at_few_false_alarms;
+    let start = is_no_worse.then_some(start);
+    let model = start.map(|start| labelled.tune(built_in, start, progress)).transpose()?;
     bar.finish_and_clear();
-    println!(
-        "{}",
-        outcomes_report([labelled.quality(served), tuned, fresh], is_fresh, labelled.evidence().is_sample())
-    );
+    println!("{}", outcomes_report([labelled.quality(served), tuned, fresh], start, labelled.evidence().is_sample()));
     note_served(served, built_in);
-    Ok(model.with_examples(&labelled.fraud_ids()))
+    Ok(model.map_or_else(|| built_in.clone(), |model| model.with_examples(&labelled.fraud_ids())))
 }
 
 fn from_flags(evidence: &Evidence, built_in: &Model, served: &Model, wanted: Option<Method>) -> Result<Model> {
     ensure!(evidence.counts()[1] > 0, "no flagged number is among these calls; see --region and --outcomes");
     let progress = rounds_bar(built_in, Lesson::FITS_MAX)?;
-    let Lesson { model, method, recalls, signs } = evidence.learn(built_in, served, wanted, &|| progress.inc(1))?;
+    let Lesson { model, method, recalls, is_outdone, signs } =
+        evidence.learn(built_in, served, wanted, &|| progress.inc(1))?;
     progress.finish_and_clear();
     println!("{}", recalls_report(&recalls));
     note_served(served, built_in);
     match method {
+        _ if is_outdone => println!(
+            "No method found clearly more hidden flags than the built-in model, so the model is that one, unchanged. \
+             More flags, or a review's verdicts, may help. --method trains one all the same."
+        ),
         Method::Tuned(passes) => {
             let passes = passes.unwrap_or_else(|| Signs::choose(&signs));
             println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, passes));
@@ -264,7 +269,7 @@ fn figure(share: Option<f64>, digits: usize) -> String {
     share.map_or("-".into(), |share| format!("{share:.digits$}"))
 }
 
-fn outcomes_report([served, tuned, fresh]: [Quality; 3], is_fresh: bool, is_sample: bool) -> String {
+fn outcomes_report([served, tuned, fresh]: [Quality; 3], start: Option<Start>, is_sample: bool) -> String {
     let line = |name: String, of: fn(&Quality) -> Option<f64>| {
         [name, figure(of(&served), 2), figure(of(&tuned), 2), figure(of(&fresh), 2)]
     };
@@ -279,11 +284,19 @@ fn outcomes_report([served, tuned, fresh]: [Quality; 3], is_fresh: bool, is_samp
         line(format!("Recall at a score of {ALERT_SCORE}"), |it| it.alert_recall),
         line("Recall at one false alarm in a thousand".into(), |it| it.recall_at_few_false_alarms),
     ];
-    let (name, trained) = if is_fresh { ("fresh", fresh) } else { ("tuned", tuned) };
+    let table = table(["Unflagged subscribers, in groups that were held out", "Served", "Tuned", "Fresh"], lines);
+    let (name, trained) = match start {
+        Some(Start::Nothing) => ("fresh", fresh),
+        Some(Start::Trees) => ("tuned", tuned),
+        None => {
+            return format!(
+                "{table}\nTraining did worse than the built-in model, so the model is that one, unchanged."
+            );
+        }
+    };
     let is_worse =
         trained.with_flag.found < served.with_flag.found || trained.without_flag.found < served.without_flag.found;
     let warning = if is_worse { " Training lowered a recall. The served model may suit you better." } else { "" };
-    let table = table(["Unflagged subscribers, in groups that were held out", "Served", "Tuned", "Fresh"], lines);
     format!("{table}\nThe model is the {name} one.{warning}")
 }
 

@@ -3,6 +3,8 @@
 //! ```sh
 //! cargo run --release -p tidewater-suspicion --example default_model -- crates/scoring/suspicion/default-model.json
 //! ```
+//!
+//! With `--fields-only` after the file, it keeps the present model's trees for calls without fields.
 
 mod networks;
 
@@ -10,14 +12,16 @@ use std::error::Error;
 use std::ops::Range;
 
 use rayon::prelude::*;
-use tidewater_suspicion::{Labelled, train_anew, train_for_fields};
+use tidewater_suspicion::{Labelled, Model, train_anew, train_for_fields};
 
 /// Many small networks, since each has only a few kinds of honest people and of fraud.
 const SOCIETIES: Range<u64> = 1_000..3_000;
 const WORLDS: Range<u64> = 1_000..1_400;
 /// Of these, only the ones with the usual habits and rings are made.
 const MORE_WORLDS: Range<u64> = 1_400..2_000;
-const SOCIETIES_WITH_FIELDS: Range<u64> = 1_000..4_200;
+/// Of these, every other seed is taken. With half of all crowded, the model found less where there are no services.
+const CROWDED_SOCIETIES: Range<u64> = 1_001..3_001;
+const SOCIETIES_WITH_FIELDS: Range<u64> = 1_000..5_400;
 const WORLDS_WITH_FIELDS: Range<u64> = 1_000..1_400;
 /// Everyone is scored in the first round, and few are in the later ones.
 const TREES: [usize; 5] = [64, 96, 96, 96, 96];
@@ -37,12 +41,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args().nth(1).ok_or("name the file to write")?;
     let progress = &|| eprint!(".");
 
-    let mut plain = make(SOCIETIES, networks::society);
-    plain.extend(make(WORLDS.chain(MORE_WORLDS.filter(|&seed| networks::is_usual(seed))), networks::world));
-    let model = train_anew(&plain, &TREES, progress)?.with_costly(COSTLY.parse()?);
-    drop(plain);
+    let model = if std::env::args().any(|it| it == "--fields-only") {
+        Model::built_in()
+    } else {
+        let mut plain = make(SOCIETIES, networks::society);
+        plain.extend(make(WORLDS.chain(MORE_WORLDS.filter(|&seed| networks::is_usual(seed))), networks::world));
+        train_anew(&plain, &TREES, progress)?.with_costly(COSTLY.parse()?)
+    };
 
-    let mut with_fields = make(SOCIETIES_WITH_FIELDS, |seed| networks::society_with_fields(seed, true, model.costly()));
+    let seeds = CROWDED_SOCIETIES.step_by(2).chain(SOCIETIES_WITH_FIELDS.step_by(2));
+    let mut with_fields = make(seeds, |seed| networks::society_with_fields(seed, seed % 2 == 1, model.costly()));
     with_fields.extend(make(WORLDS_WITH_FIELDS, |seed| networks::world_with_fields(seed, model.costly())));
     let model = train_for_fields(&model, &with_fields, &TREES_FOR_FIELDS, progress)?;
     std::fs::write(&path, model.encode())?;

@@ -75,8 +75,8 @@ fn add_short_bursts(seed: u64, calls: &mut Vec<Call>) {
     }
 }
 
-/// Adds numbers that make like calls to strangers round the clock, for some days. Trees may take points for being steady,
-/// as most lawful services are, so without these an attack would cease to be an alert by going on.
+/// Adds numbers that make like calls to strangers round the clock, for some days. Lawful services would
+/// otherwise teach the trees that such a number is no alert.
 fn add_steady_callers(seed: u64, days_max: u32, calls: &mut Vec<Call>) {
     for src in STEADY_CALLERS {
         let draw = |what: u64, count: u64| mix_all([seed, src, what]) % count;
@@ -85,7 +85,8 @@ fn add_steady_callers(seed: u64, days_max: u32, calls: &mut Vec<Call>) {
             0 => Fields { kind: CallKind::Sms, duration: 0, is_answered: true, ..fields },
             _ => fields,
         };
-        let fields = if draw(2, 2) == 0 { Fields { imei: src, ..fields } } else { Fields { imei: 0, cell: 0, ..fields } };
+        let fields =
+            if draw(2, 2) == 0 { Fields { imei: src, ..fields } } else { Fields { imei: 0, cell: 0, ..fields } };
         let victims = 14 + draw(3, 4 << draw(4, 7));
         let new_each_day = victims * draw(5, 3) / 2;
         for day in 0..=draw(6, days_max.min(WEEK_DAYS).into()) {

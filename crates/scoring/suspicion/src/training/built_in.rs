@@ -30,7 +30,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     Ok(fit(views(networks, 0.4), &base, recipe, progress)?.issued_as(Version::Five))
 }
 
-/// Gives a model from [`train_anew`] trees of their own for the subscribers that have an activity. They are fitted as if
+/// Gives a model new trees for the subscribers that have an activity, and keeps its others. They are fitted as if
 /// nobody else had a level, so either half of a model can be made again without the other.
 pub fn train_for_fields(
     plain: &Model,
@@ -42,14 +42,17 @@ pub fn train_for_fields(
     let base = Model::new(plain.version(), (0..plain.rounds()).map(priors).collect())?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 100.0, scope: Scope::Everyone, ..Pace::USUAL },
+        pace: Pace { rate: 0.4, depth: DEPTH, ridge: 100.0, scope: Scope::Everyone, ..Pace::USUAL },
         easy_examples: 100_000,
         redraws: &[4, 24],
         audience: Some(Audience::WithFields),
         head_start: [0; 2],
     };
     let fitted = fit(views(networks, 0.0), &base, recipe, progress)?;
-    let rounds = (1..=plain.rounds()).map(|round| [plain.trees(round), &fitted.trees(round)[1..]].concat());
+    let rounds = (1..=plain.rounds()).map(|round| {
+        let kept = plain.trees(round).iter().filter(|tree| tree.audience == Audience::WithoutFields);
+        kept.chain(&fitted.trees(round)[1..]).cloned().collect()
+    });
     Ok(Model::new(plain.version(), rounds.collect())?.with_costly(plain.costly().clone()))
 }
 
@@ -64,29 +67,4 @@ fn beyond_prior(trees: &[usize]) -> Vec<usize> {
 
 fn views(networks: &[Labelled], unflagged_weight: f32) -> Vec<View<'_>> {
     networks.iter().flat_map(|labelled| labelled.views(unflagged_weight, &|_| true)).collect()
-}
-
-/// TRIAL
-pub fn train_trial(plain: &Model, networks: &[&Labelled], knobs: &std::collections::BTreeMap<String, String>) -> Model {
-    let get = |name: &str, default: &str| knobs.get(name).cloned().unwrap_or(default.into());
-    let trees = Vec::from_iter(get("trees", "96,64,32,32,160").split(',').map(|it| it.parse::<usize>().unwrap()));
-    let priors = |round| vec![prior(0, Audience::WithoutFields), prior(round, Audience::WithFields)];
-    let base = Model::new(plain.version(), (0..plain.rounds()).map(priors).collect()).unwrap();
-    let scope = match get("scope", "all").as_str() { "all" => Scope::Everyone, "mass" => Scope::MassCallers, "free" => Scope::Free, _ => Scope::Counts { levels: true } };
-    let free = get("free", "-");
-    *super::monotone::FREED.write().unwrap() = (get("waver", "0") == "1", crate::features::names().iter().map(|it| free.split(',').any(|f| f == it)).collect());
-    *super::monotone::BANNED.lock().unwrap() = get("ban", "").split(',').filter(|it| !it.is_empty()).map(String::from).collect();
-    let recipe = Recipe {
-        trees: &beyond_prior(&trees),
-        pace: Pace { rate: get("rate", "0.35").parse().unwrap(), depth: get("depth", "5").parse().unwrap(), ridge: get("ridge", "100").parse().unwrap(), scope, draws_thresholds: get("draw", "0") == "1", ..Pace::USUAL },
-        easy_examples: get("easy", "100000").parse().unwrap(),
-        redraws: &[4, 24],
-        audience: Some(Audience::WithFields),
-        head_start: [get("head", "0").parse().unwrap(); 2],
-    };
-    let views = networks.iter().flat_map(|labelled| labelled.views(0.0, &|_| true)).collect();
-    let fitted = fit(views, &base, recipe, &|| {}).unwrap();
-    let without = |round| plain.trees(round).iter().filter(|it| it.audience == Audience::WithoutFields).cloned();
-    let rounds = (1..=plain.rounds()).map(|round| without(round).chain(fitted.trees(round)[1..].iter().cloned()).collect());
-    Model::new(plain.version(), rounds.collect()).unwrap().with_costly(plain.costly().clone())
 }

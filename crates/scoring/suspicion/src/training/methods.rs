@@ -16,6 +16,9 @@ use crate::{Model, ModelError};
 const BLENDS: [f32; 2] = [0.75, 0.5];
 /// A trial on a hundred flags is this noisy, so anything but the usual blend must do so much better than that.
 const CLEARLY_BETTER: f64 = 1.04;
+/// A trained model must find so many more hidden flags than the built-in one. Among a few dozen flags a smaller gain is
+/// luck, and such models were worse as often as better, some by far. See `journal/when-training-does-not-help.md`.
+const FLAGS_GAINED_MIN: f64 = 2.0;
 /// In a blend, the tuned model is never surer than this. Its surest alerts may all be lawful callers that it never met.
 const TUNED_LOG_ODDS_MAX: f32 = 2.0;
 /// A teacher counts only if it finds so many flags more than twice what a guess would.
@@ -62,6 +65,8 @@ pub struct Lesson {
     pub method: Method,
     /// Those of the served model, and then of the tuned, the fresh and the blended one, in groups that were held out.
     pub recalls: [FlagRecall; 4],
+    /// Whether the model is the built-in one because the best method did not clearly beat it.
+    pub is_outdone: bool,
     /// What each number of passes does.
     pub signs: [Signs; 3],
 }
@@ -73,7 +78,8 @@ impl Lesson {
 
 impl Evidence {
     /// Learns from the marks, by the method that is `wanted` or else by the one that finds most flags in groups that it
-    /// was not told about. `served` is only there to be compared with.
+    /// was not told about. If that is not clearly more than `base` finds, the model is `base`. `served` is only there to be
+    /// compared with.
     pub fn learn(
         &self,
         base: &Model,
@@ -103,8 +109,21 @@ impl Evidence {
             }
             _ => Method::Tuned(Some(passes)),
         };
+        let of_method = match method {
+            Method::Tuned(_) => of_tuned,
+            Method::Fresh => of_fresh,
+            Method::Blend => of_blend,
+        };
+        let [_, flags, cleared] = self.counts();
+        let gained = (of_method.mean - self.flag_recall(&log_odds(&held_out[0])).mean) * flags as f64;
+        // Clearances teach what no recall of flags can show, so with some it is enough to be no worse.
+        let is_gain = gained >= if cleared > 0 { 0.0 } else { FLAGS_GAINED_MIN };
+        let untrained = Method::Tuned(Some(Passes::None));
+        let is_outdone = wanted.is_none() && method != untrained && !is_gain;
+        let method = if is_outdone { untrained } else { method };
 
         let model = match method {
+            _ if is_outdone => base.clone(),
             Method::Tuned(_) => self.tune(base, passes, progress)?,
             Method::Fresh => self.copy(&teacher.corrected(fresh.informed), base, progress)?,
             Method::Blend => {
@@ -112,7 +131,7 @@ impl Evidence {
                 self.copy(&teacher.corrected(blended(weight, &fresh.informed, &log_odds(&tuned))), base, progress)?
             }
         };
-        Ok(Lesson { model, method, recalls: [of_served, of_tuned, of_fresh, of_blend], signs })
+        Ok(Lesson { model, method, recalls: [of_served, of_tuned, of_fresh, of_blend], is_outdone, signs })
     }
 
     fn flag_recall(&self, log_odds: &[f32]) -> FlagRecall {

@@ -38,7 +38,7 @@ use tidewater_model::{Edge, VertexId};
 use tidewater_programs::Prefixes;
 
 pub use self::activities::{Activities, ActivitiesBuilder, Input};
-pub use self::built_in::{train_anew, train_for_fields, train_trial};
+pub use self::built_in::{train_anew, train_for_fields};
 pub use self::flags::{Passes, Signs};
 pub use self::methods::{FlagRecall, Lesson, Method};
 pub use self::outcomes::{Labelled, Start};

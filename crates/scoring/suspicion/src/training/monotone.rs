@@ -74,14 +74,11 @@ static RISING: LazyLock<[Vec<bool>; 2]> = LazyLock::new(|| {
     [false, true].map(|levels| features::names().iter().map(|feature| rises(feature, levels)).collect())
 });
 
-pub static FREED: std::sync::RwLock<(bool, Vec<bool>)> = std::sync::RwLock::new((false, Vec::new()));
-pub static BANNED: std::sync::Mutex<Vec<String>> = std::sync::Mutex::new(Vec::new());
 impl Scope {
     /// Whether a tree may ask about a feature.
     pub fn allows(self, feature: &str) -> bool {
-        if BANNED.lock().unwrap().iter().any(|it| feature.contains(it.as_str())) { return false; }
         match self {
-            Self::Everyone => !(WAVERING.contains(&feature) && !FREED.read().unwrap().0 || feature.starts_with("utc_")),
+            Self::Everyone => !(WAVERING.contains(&feature) || feature.starts_with("utc_")),
             Self::Counts { levels: true } => !WAVERING_WITH_LEVELS.contains(&feature),
             _ => true,
         }
@@ -155,8 +152,7 @@ fn redial(feature: &str) -> Redial {
 
 /// The pairs of leaves such that more calls to strangers may take a caller from the first to the second.
 pub(super) fn moves(splits: &[Split], scope: Scope) -> Vec<(usize, usize)> {
-    let freed = FREED.read().unwrap();
-    let bits = |test: &dyn Fn(Split) -> bool| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(test(split) && freed.1.get(usize::from(split.feature)) != Some(&true)));
+    let bits = |test: &dyn Fn(Split) -> bool| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(test(split)));
     match scope {
         Scope::Free => return Vec::new(),
         Scope::Counts { levels } => {
