@@ -5,18 +5,20 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { access, findNumber, isLasting, isSignedIn, read, Refusal, signIn, signOut } from "./api";
 import { PathPage } from "./ask/path";
 import { QueryPage } from "./ask/query";
+import { useBearer } from "./bearer";
 import { CasesPage } from "./cases/page";
 import { Cluster } from "./cluster/page";
-import { count } from "./format";
-import { OutcomesElsewhere } from "./investigate/marks";
+import { OutcomesElsewhere, OutcomesUnnamed } from "./investigate/marks";
 import { Investigate } from "./investigate/page";
 import { type Live, useFailure, useLive } from "./live";
+import { Superstep } from "./parts";
 import { setRegion } from "./region";
 import { ReviewPage } from "./review/page";
 import { go, linkTo, type Route, route } from "./route";
 import { RulesPage } from "./rules/page";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
+import { useTitle } from "./title";
 import { warningsOf } from "./warnings";
 import { setWindow } from "./window";
 
@@ -25,12 +27,7 @@ const PAGES = { review: "Review", rules: "Rules", query: "Query", path: "Path", 
 
 function Console() {
   const state = useSignal(access);
-  return (
-    <>
-      {state === "granted" ? <Pages /> : <SignIn isRefused={state === "refused"} />}
-      <OutcomesElsewhere />
-    </>
-  );
+  return state === "granted" ? <Pages /> : <SignIn isRefused={state === "refused"} />;
 }
 
 function Pages() {
@@ -76,11 +73,7 @@ function Pages() {
         </nav>
         <Search page={isInvestigating ? "investigation" : at.kind} />
         <HealthBadge status={status} isWell={warnings.length === 0} />
-        {isSignedIn() && (
-          <button class="link" onClick={signOut}>
-            Sign out
-          </button>
-        )}
+        <SignedIn />
       </header>
       {warnings.length > 0 && (
         <div role="alert">
@@ -98,6 +91,7 @@ function Pages() {
         {at.kind === "cases" && <CasesPage id={at.id} />}
         {isCluster && <Cluster status={status} />}
       </div>
+      <OutcomesElsewhere />
     </>
   );
 }
@@ -108,6 +102,23 @@ function Brand() {
       <img src="console/icon.svg" alt="" />
       Tidewater
     </h1>
+  );
+}
+
+function SignedIn() {
+  const { name, role } = useBearer() ?? {};
+  if (!isSignedIn()) return null;
+  return (
+    <div class="bearer">
+      {name && (
+        <span title={`${name}, with the role ${role}`}>
+          <bdi>{name}</bdi> ({role})
+        </span>
+      )}
+      <button class="link" onClick={signOut}>
+        Sign out
+      </button>
+    </div>
   );
 }
 
@@ -146,13 +157,17 @@ function Search({ page }: { page: string }) {
 
 function HealthBadge({ status: { value, error }, isWell }: { status: Live<Status & Stamp>; isWell: boolean }) {
   const isForbidden = error instanceof Refusal && error.status === 403;
-  const text = isForbidden
-    ? "Not allowed"
-    : error
-      ? "Reconnecting"
-      : value
-        ? `Superstep ${count(value.superstep)}`
-        : "Connecting";
+  const text = isForbidden ? (
+    "Not allowed"
+  ) : error ? (
+    "Reconnecting"
+  ) : value ? (
+    <>
+      Superstep <Superstep number={value.superstep} />
+    </>
+  ) : (
+    "Connecting"
+  );
   return (
     <span class={`health-badge ${value && isWell ? "good" : "raised"}`} title={error?.message}>
       {text}
@@ -162,6 +177,7 @@ function HealthBadge({ status: { value, error }, isWell }: { status: Live<Status
 
 function SignIn({ isRefused }: { isRefused: boolean }) {
   const [token, setToken] = useState("");
+  useTitle("Sign in");
   const submit = (event: Event) => {
     event.preventDefault();
     signIn(token.trim());
@@ -187,6 +203,7 @@ function SignIn({ isRefused }: { isRefused: boolean }) {
           That token is unknown, or has been revoked.
         </p>
       )}
+      <OutcomesUnnamed />
       <button class="primary">Sign in</button>
     </form>
   );

@@ -1,6 +1,7 @@
 // The small pieces that every page is made of.
 
 import type { ComponentChildren } from "preact";
+import { count } from "./format";
 import type { Live } from "./live";
 import { useWriter } from "./region";
 import { linkTo } from "./route";
@@ -25,6 +26,18 @@ export function Card({ name, title, aside, children }: CardProps) {
     </section>
   );
 }
+
+/** After a restart its number has 16 digits, of which the last are enough to tell two apart. */
+export function Superstep({ number }: { number: number }) {
+  const written = count(number);
+  return number < 1e9 ? <>{written}</> : <span title={`Superstep ${written}`}>…{written.slice(-7)}</span>;
+}
+
+export const AsOf = ({ superstep }: { superstep: number }) => (
+  <span>
+    as of superstep <Superstep number={superstep} />
+  </span>
+);
 
 export function Tabs<Name extends string>(props: { names: Name[]; chosen: Name; choose: (name: Name) => void }) {
   return (

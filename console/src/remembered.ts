@@ -6,13 +6,19 @@ const REMEMBERED_MAX = 1000;
 
 const values = new Map<string, unknown>();
 
+export const recall = <T>(key: string, initial: T) => (values.has(key) ? (values.get(key) as T) : initial);
+
+export function remember(key: string, value: unknown) {
+  values.delete(key);
+  values.set(key, value);
+  if (values.size > REMEMBERED_MAX) values.delete(values.keys().next().value!);
+}
+
 /** Like `useState`, for a component whose `key` never changes. */
 export function useRemembered<T>(key: string, initial: T): [T, (value: T) => void] {
-  const [value, setValue] = useState(values.has(key) ? (values.get(key) as T) : initial);
+  const [value, setValue] = useState(recall(key, initial));
   const set = (next: T) => {
-    values.delete(key);
-    values.set(key, next);
-    if (values.size > REMEMBERED_MAX) values.delete(values.keys().next().value!);
+    remember(key, next);
     setValue(next);
   };
   return [value, set];

@@ -238,6 +238,8 @@ export interface Status extends ReplicaFigures {
   stream_time: number;
   replicas: Replica[];
   replicas_warning: string | null;
+  /** The copies of the log, of which each coordinator keeps one. */
+  log?: { warning: string | null } | null;
   health: Health;
   behind_ms: number;
   loading: boolean;

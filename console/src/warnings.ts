@@ -52,6 +52,7 @@ function aboutFaults(status: Status): Warning[] {
   if (status.replicas_warning) {
     warnings.push({ text: `${status.replicas_warning}.`, isGrave: status.replicas.some(({ disputed }) => disputed) });
   }
+  if (status.log?.warning) warnings.push({ text: `Not every coordinator is well. ${status.log.warning}.` });
   const unwell = Object.entries({ ...status.left_out, ...status.sick_at_work }).filter(([, it]) => !isWorkerWell(it));
   if (unwell.length > 0) {
     const named = unwell.slice(0, 3).map(([name, state]) => `${name} is ${describeWorkerState(state)}`);

@@ -5,7 +5,7 @@ import { after, afterEach, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
-import { card, clickOn, drawing, mark, mishaps, open, search, shows, signIn } from "./page";
+import { card, clickOn, drawing, hideRole, mark, mishaps, open, search, shows, signIn } from "./page";
 import { clique } from "./rings";
 
 /** Neighbours at the top of the u64 range, which JavaScript's numbers cannot tell apart. */
@@ -50,6 +50,7 @@ test("a wrong token is asked for again, and a reader may look but not flag", asy
   const page = await visit("", "tw_guess");
   await shows(page.getByRole("alert"), "unknown");
   await signIn(page, cluster.tokens.reader);
+  await hideRole(page);
   await mark(page, "Flag as fraud");
   await shows(page.getByRole("status"), "needs the role analyst");
 });

@@ -34,6 +34,13 @@ export async function open(
   return page;
 }
 
+/** Loads the page again without telling it its role, so that it offers what only the gateway will refuse. */
+export async function hideRole(page: Page) {
+  await page.getByRole("searchbox").waitFor();
+  await page.route("**/v1/whoami?*", (route) => route.abort());
+  await page.reload();
+}
+
 export async function search(page: Page, text: string) {
   await page.getByRole("searchbox").fill(text);
   await page.keyboard.press("Enter");

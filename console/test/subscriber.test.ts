@@ -10,7 +10,7 @@ import type { Browser, Page, Route } from "playwright-core";
 import { examplesFor } from "../src/ask/examples";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
-import { card, drawing, mark, mishaps, open, press, reportOf, search, shows } from "./page";
+import { card, drawing, hideRole, mark, mishaps, open, press, reportOf, search, shows } from "./page";
 import { clique, mobiles, national, smallRing } from "./rings";
 
 const GANG = mobiles(100_000, 8);
@@ -276,7 +276,7 @@ test("a laptop shows whole figures, members and labelled discs, even with supers
   assert.deepEqual(await cutOff('[aria-label="Workers"], [aria-label="Failures and changes"]'), []);
 
   await search(page, LAPTOP_RING.members[0]!);
-  await shows(card(page, "Members"), "9,007,199,254,740,991");
+  await shows(card(page, "Members").getByTitle("9,007,199,254,740,991"), "…740,991");
   await drawing(page, ({ nodes }) => nodes.length >= 25 && nodes.every(({ fontSize }) => fontSize >= 7));
   for (const width of [1366, 1280]) {
     await page.setViewportSize({ width, height: 768 });
@@ -435,6 +435,7 @@ test("a case's address outlasts its ring's label, and a reader may see it but op
   await shows(card(later, "Left"), national(label));
   for (const name of ["Saved case", "Cases"]) await shows(card(later, name), MARKUP);
   await assertFits(later);
+  await hideRole(later);
   await link(later, "See that community").click();
   await save(later);
   await shows(card(later, "Case").getByRole("alert"), "analyst");

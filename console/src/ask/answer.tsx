@@ -2,19 +2,21 @@
 
 import { download } from "../download";
 import { count, counted, moment } from "../format";
-import { Card, Empty, Score, Subscriber, Written } from "../parts";
+import { AsOf, Card, Empty, Score, Subscriber, Written } from "../parts";
 import { useRemembered } from "../remembered";
 import { linkToRing } from "../route";
+import { Scroll } from "../scroll";
 import type { Cell, Rows } from "../shapes";
 
 const PAGE = 100;
 const SUBSCRIBER_COLUMNS = ["id", "src", "dst", "subscriber"];
-const TIME_COLUMNS = ["time", "first_time"].flatMap((name) => [name, `${name}_min`, `${name}_max`]);
+const TIME_COLUMNS = ["set_at", ...["time", "first_time"].flatMap((name) => [name, `${name}_min`, `${name}_max`])];
+const LEFT_ALIGNED = [...SUBSCRIBER_COLUMNS, "community", "set_by", "reason"];
 
 /** The rows as a gateway writes them. */
 function csvOf({ columns, rows, complete }: Rows): string {
-  const quoted = (text: string) => (/[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
-  const written = (cell: Cell) => (typeof cell === "boolean" ? Number(cell) : cell && quoted(String(cell)));
+  const quoted = (text: string) => (/^$|[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
+  const written = (cell: Cell) => (typeof cell === "boolean" ? Number(cell) : cell === null ? "" : quoted(cell));
   const lines =
     complete === false ? [[...columns, "complete"], ...rows.map((row) => [...row, false])] : [columns, ...rows];
   // Readers of CSV skip an empty line.
@@ -25,10 +27,10 @@ export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
   const { columns, rows, superstep, complete, time_resolution_s: step } = answer;
   const [first, setFirst] = useRemembered(`rows ${superstep} ${sql}`, 0);
   const save = () => download(`query-superstep-${superstep}.csv`, csvOf(answer));
-  const alignment = columns.map((name) => ([...SUBSCRIBER_COLUMNS, "community"].includes(name) ? "" : "number"));
+  const alignment = columns.map((name) => (LEFT_ALIGNED.includes(name) ? "" : "number"));
   const aside = (
     <span class="actions">
-      as of superstep {count(superstep)}
+      <AsOf superstep={superstep} />
       <button class="plain" onClick={save}>
         Save as CSV
       </button>
@@ -45,7 +47,7 @@ export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
       {step !== undefined && step > 1 && (
         <p class="remark">The times of edges and links are rounded down, by up to {count(step)} s.</p>
       )}
-      <div class="scroll answer" key={first}>
+      <Scroll subject={`rows ${superstep} ${first} ${sql}`} class="answer">
         <table>
           <thead>
             <tr>
@@ -69,7 +71,7 @@ export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
           </tbody>
         </table>
         {rows.length === 0 && <Empty>Nothing matches.</Empty>}
-      </div>
+      </Scroll>
       {rows.length > PAGE && (
         <footer>
           <button class="plain" disabled={first === 0} onClick={() => setFirst(first - PAGE)}>
@@ -90,7 +92,7 @@ export function Answer({ sql, answer }: { sql: string; answer: Rows }) {
 function Value({ column, cell }: { column: string; cell: Cell }) {
   if (cell === true) return <b>yes</b>;
   if (typeof cell !== "string") return <span class="faint">{cell === null ? "null" : "no"}</span>;
-  if (!/^\d+$/.test(cell)) return <>{cell}</>;
+  if (!/^\d+$/.test(cell)) return <bdi>{cell}</bdi>;
   if (SUBSCRIBER_COLUMNS.includes(column)) return <Subscriber id={cell} />;
   if (column === "community")
     return (

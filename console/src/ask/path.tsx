@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { findNumber, query, Refusal, withPin } from "../api";
 import { count, counted } from "../format";
 import { useOnce } from "../live";
-import { Card, Empty, MarkBadge, Pending, SCORE_HIGH, SCORE_RAISED, toneOf, Written } from "../parts";
+import { AsOf, Card, Empty, MarkBadge, Pending, SCORE_HIGH, SCORE_RAISED, toneOf, Written } from "../parts";
 import { useWriter } from "../region";
 import { go, linkTo, linkToPath } from "../route";
 import type { Id, Profile } from "../shapes";
@@ -110,7 +110,7 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
             ? `Linked in ${counted(path.stops.length - 1, "hop")}${path.isShortest ? "" : " or fewer"}`
             : "Path"
         }
-        aside={path && `as of superstep ${count(path.superstep)}`}
+        aside={path && <AsOf superstep={path.superstep} />}
       >
         {to && !trouble ? (
           <Pending once={once} />

@@ -3,8 +3,9 @@
 import { get, read } from "../api";
 import { count, counted, dayAndMinute } from "../format";
 import { useOnce } from "../live";
-import { Card, Empty, Pending, Score, Subscriber, Written } from "../parts";
+import { AsOf, Card, Empty, Pending, Score, Subscriber, Written } from "../parts";
 import { linkTo, linkToCase } from "../route";
+import { Scroll } from "../scroll";
 import type { CaseSummary, FollowedCase, Id, Profile, SavedCase } from "../shapes";
 import { useTitle } from "../title";
 
@@ -21,7 +22,7 @@ export function CasesPage({ id }: { id?: string }) {
         ))}
         {cases?.length === 0 && <Empty>No cases yet. Find a ring, and press “Open a case”.</Empty>}
         {!!cases?.length && (
-          <div class="scroll choices">
+          <Scroll subject="cases" class="choices">
             {cases.map((it) => (
               <a href={linkToCase(it.case)} aria-current={it.case === id}>
                 <b>{it.note ?? `Case ${it.case}`}</b>
@@ -30,7 +31,7 @@ export function CasesPage({ id }: { id?: string }) {
                 </span>
               </a>
             ))}
-          </div>
+          </Scroll>
         )}
       </Card>
       {id ? (
@@ -66,7 +67,7 @@ function CaseView({ id }: { id: string }) {
   const doesContinue = state === "continues";
   const aside = (
     <span class="actions">
-      as of superstep {count(superstep)}
+      <AsOf superstep={superstep} />
       <button class="plain" onClick={once.again}>
         Refresh
       </button>
@@ -154,7 +155,7 @@ function People({ name, ids, profiles }: { name: string; ids: Id[]; profiles: Ma
   const scoreOf = (id: Id) => profiles.get(id)?.score ?? -1;
   return (
     <Card name={name} aside={count(ids.length)}>
-      <div class="scroll">
+      <Scroll subject={`${location.hash} ${name}`}>
         {ids.length === 0 && <Empty>Nobody.</Empty>}
         <table>
           <tbody>
@@ -172,7 +173,7 @@ function People({ name, ids, profiles }: { name: string; ids: Id[]; profiles: Ma
               ))}
           </tbody>
         </table>
-      </div>
+      </Scroll>
     </Card>
   );
 }

@@ -5,6 +5,7 @@ import { clock, count, counted, dayAndMinute, days, minutesAndSeconds, moment } 
 import { useOnce } from "../live";
 import { Empty, Pending, Subscriber } from "../parts";
 import { linkToQuery } from "../route";
+import { Scroll } from "../scroll";
 import type { Cell, Id, Status } from "../shapes";
 import { useStep } from "../window";
 
@@ -69,7 +70,7 @@ export function Handsets({ id }: { id: Id }) {
       </tbody>
     );
   return (
-    <div class="scroll contained">
+    <Scroll subject={`links ${id}`} class="contained">
       <Pending once={others.error ? others : own} />
       {own.value?.rows.length === 0 && <Empty>None of this number's calls has named a handset or a cell.</Empty>}
       <table>
@@ -82,7 +83,7 @@ export function Handsets({ id }: { id: Id }) {
       )}
       {cells!.length >= KEPT.cells && <p class="remark">Only its latest {KEPT.cells} cells are kept.</p>}
       {!!own.value?.rows.length && <p class="remark">Numbers are shown without leading zeros.</p>}
-    </div>
+    </Scroll>
   );
 }
 
@@ -120,7 +121,7 @@ export function RecentCalls({ id }: { id: Id }) {
   const { rows, until } = once.value;
   return (
     <>
-      <div class="scroll contained">
+      <Scroll subject={`calls ${id}`} class="contained">
         {rows.length === 0 ? (
           <Empty>It has made no call in that hour whose record has a duration or another field.</Empty>
         ) : (
@@ -149,7 +150,7 @@ export function RecentCalls({ id }: { id: Id }) {
             </tbody>
           </table>
         )}
-      </div>
+      </Scroll>
       <p class="remark">
         {counted(rows.length, "record")} in the hour up to {until}, which is the cluster's stream time.{" "}
         {rows.length >= KEPT.calls && `Only its latest ${count(KEPT.calls)} are kept. `}

@@ -1,6 +1,7 @@
 // Flagging a subscriber, clearing it, and taking either back. Each asks why, and the mark keeps the answer.
 
 import { useEffect, useRef } from "preact/hooks";
+import { onlyReads, useIsReader } from "../bearer";
 import { Subscriber } from "../parts";
 import { useRemembered } from "../remembered";
 import type { Id } from "../shapes";
@@ -40,6 +41,7 @@ export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHid
   const [draft, setDraft] = useRemembered<Draft | undefined>(`draft ${id}`, undefined);
   const own = useSignal(decisions).filter((decision) => decision.id === id);
   const isSaving = own.some(({ stage }) => stage === "saving");
+  const isReader = useIsReader();
   const footer = useRef<HTMLElement>(null);
   useEffect(() => {
     toldOnCard.set(isHidden ? null : id);
@@ -56,7 +58,9 @@ export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHid
   };
   return (
     <footer class="marks" ref={footer} tabIndex={-1}>
-      {draft ? (
+      {isReader ? (
+        <span class="faint">{onlyReads("Flagging or clearing")}</span>
+      ) : draft ? (
         <Why draft={draft} edit={setDraft} confirm={() => confirm(draft)} cancel={close} />
       ) : (
         choicesFor(state).map((choice) => (
@@ -79,6 +83,16 @@ export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHid
       </div>
     </footer>
   );
+}
+
+/** Whoever sits down at a screen that has been signed out must not see whom it was about. */
+export function OutcomesUnnamed() {
+  const failed = useSignal(decisions).filter(isTrouble);
+  return failed.map(({ choice, outcome }) => (
+    <p class="notice" role="status">
+      “{choice.name}”: {outcome}
+    </p>
+  ));
 }
 
 /** The outcomes for subscribers that the analyst has left. */

@@ -1,15 +1,18 @@
 // The community that a case is about.
 
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
+import { onlyReads, useIsReader } from "../bearer";
 import { CaseForm } from "../cases/form";
 import { count } from "../format";
 import type { Live } from "../live";
-import { Card, Figure, Profiles, Trouble, Written } from "../parts";
+import { AsOf, Card, Figure, Profiles, Trouble, Written } from "../parts";
 import { go, linkTo, linkToRing } from "../route";
+import { Scroll } from "../scroll";
 import type { Community, Id, Stamp } from "../shapes";
 import { type Case, hasMember } from "./case";
 import { Graph } from "./drawing/graph";
 import { ExportEvidence, kindOf } from "./evidence";
+import { identityOf } from "./identity";
 
 const MEMBERS_IN_LINK = 7;
 
@@ -23,6 +26,7 @@ interface Props {
 export function RingCard({ live, selected, ...size }: Props) {
   const [exportTrouble, setExportTrouble] = useState("");
   const [isOpening, setOpening] = useState(false);
+  const isReader = useIsReader();
   if (!live.value)
     return (
       <Card name="Case">
@@ -47,7 +51,12 @@ export function RingCard({ live, selected, ...size }: Props) {
   const actions = (
     <span class="actions">
       <ExportEvidence member={member} report={setExportTrouble} />
-      <button class="plain" onClick={() => setOpening(true)}>
+      <button
+        class="plain"
+        disabled={isReader}
+        title={isReader ? onlyReads("Opening a case") : undefined}
+        onClick={() => setOpening(true)}
+      >
         Open a case
       </button>
     </span>
@@ -104,11 +113,12 @@ export function RingCard({ live, selected, ...size }: Props) {
 }
 
 export function Members({ community, selected }: { community: Community & Stamp; selected: Id }) {
+  const identity = useMemo(() => identityOf(community), [community]);
   return (
-    <Card name="Members" aside={`as of superstep ${count(community.superstep)}`}>
-      <div class="scroll">
+    <Card name="Members" aside={<AsOf superstep={community.superstep} />}>
+      <Scroll subject={`members ${identity}`}>
         <Profiles profiles={community.members} selected={selected} />
-      </div>
+      </Scroll>
     </Card>
   );
 }

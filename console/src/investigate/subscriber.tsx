@@ -9,6 +9,7 @@ import { Bar, Card, Empty, MarkBadge, Score, Subscriber, Tabs, toneOf, Trouble, 
 import { useWriter } from "../region";
 import { useRemembered } from "../remembered";
 import { linkToPath } from "../route";
+import { Scroll } from "../scroll";
 import type { Contacts, Explanation, FraudExplanation, Id } from "../shapes";
 import { useTitle } from "../title";
 import { Handsets, RecentCalls } from "./activity";
@@ -155,13 +156,13 @@ function Parts(explanation: FraudExplanation) {
   );
 }
 
-function Contributors({ contributors, score }: FraudExplanation) {
+function Contributors({ id, contributors, score }: FraudExplanation) {
   const helpful = contributors.filter(({ points }) => points > 0);
   if (!helpful[0]) return <Empty>No contact adds to this score.</Empty>;
   const most = helpful[0].points;
   const rest = helpful.reduce((left, { points }) => left - Number(points.toFixed(1)), score);
   return (
-    <div class="scroll">
+    <Scroll subject={`contributors ${id}`}>
       <table>
         <thead>
           <tr>
@@ -199,7 +200,7 @@ function Contributors({ contributors, score }: FraudExplanation) {
           </tfoot>
         )}
       </table>
-    </div>
+    </Scroll>
   );
 }
 
@@ -210,7 +211,7 @@ function ContactPages({ id, degree }: { id: Id; degree: number }) {
   const next = live.value?.next;
   return (
     <>
-      <div class="scroll">
+      <Scroll subject={`contacts ${id} ${from}`}>
         <Trouble live={live} />
         {live.value && (
           <table>
@@ -238,7 +239,7 @@ function ContactPages({ id, degree }: { id: Id; degree: number }) {
             </tbody>
           </table>
         )}
-      </div>
+      </Scroll>
       {(next || starts.length > 1) && (
         <footer>
           <button class="plain" disabled={starts.length === 1} onClick={() => setStarts(starts.slice(0, -1))}>

@@ -2,11 +2,13 @@
 
 import { useState } from "preact/hooks";
 import { read, subscriberPath } from "../api";
+import { onlyReads, useIsReader } from "../bearer";
 import { count, counted } from "../format";
 import { type Decision, decide, decisions } from "../investigate/decisions";
 import { useOnce } from "../live";
 import { Card, Empty, Pending, Score, Subscriber, Tabs, Written } from "../parts";
 import { useRemembered } from "../remembered";
+import { Scroll } from "../scroll";
 import type { Id, Reason, ReviewItem } from "../shapes";
 import { Signal, useSignal } from "../signal";
 import { useTitle } from "../title";
@@ -40,6 +42,11 @@ export function ReviewPage() {
     return answer;
   });
   const [view, setView] = useRemembered("review view", "All");
+  const [queues, setQueues] = useRemembered("review queues", 0);
+  const nextQueue = () => {
+    setQueues(queues + 1);
+    once.again();
+  };
   const [chosen, choose] = useState<Id>();
   const verdicts = useSignal(settled);
   const waiting = new Set(useSignal(decisions).flatMap((it) => (isUnderWay(it) ? [it.id] : [])));
@@ -50,7 +57,7 @@ export function ReviewPage() {
     <span class="actions">
       {queue && `${count(open.length)} of ${count(queue.length)} left`}
       <Tabs names={VIEWS} chosen={view} choose={setView} />
-      <button class="plain" onClick={once.again}>
+      <button class="plain" onClick={nextQueue}>
         Next queue
       </button>
     </span>
@@ -61,7 +68,7 @@ export function ReviewPage() {
         <Pending once={once} />
         {queue?.length === 0 && <Empty>Nobody is waiting for a verdict.</Empty>}
         {!!queue?.length && (
-          <div class="scroll">
+          <Scroll subject={`review ${view} ${queues}`}>
             <table>
               <thead>
                 <tr>
@@ -94,7 +101,7 @@ export function ReviewPage() {
                 ))}
               </tbody>
             </table>
-          </div>
+          </Scroll>
         )}
       </Card>
       {shown && <Why id={shown.id} />}
@@ -103,12 +110,13 @@ export function ReviewPage() {
 }
 
 function Choices({ item, explain }: { item: ReviewItem; explain(): void }) {
+  const barred = useIsReader() && { disabled: true, title: onlyReads("A verdict") };
   return (
     <span class="actions">
-      <button class="plain" onClick={() => give(item, "flagged")}>
+      <button class="plain" {...barred} onClick={() => give(item, "flagged")}>
         Fraud
       </button>
-      <button class="plain" onClick={() => give(item, "cleared")}>
+      <button class="plain" {...barred} onClick={() => give(item, "cleared")}>
         Honest
       </button>
       <button class="link" onClick={explain}>

@@ -2,10 +2,11 @@
 
 import { useState } from "preact/hooks";
 import { get, post, query, read, withPin } from "../api";
-import { count, counted } from "../format";
+import { onlyReads, useIsReader } from "../bearer";
+import { counted } from "../format";
 import { ruleToWatch } from "../investigate/alerts";
 import { useOnce } from "../live";
-import { Card, Empty, Pending, Subscriber } from "../parts";
+import { Card, Empty, Pending, Subscriber, Superstep } from "../parts";
 import { useRemembered } from "../remembered";
 import { go } from "../route";
 import type { Id, Rule } from "../shapes";
@@ -44,6 +45,7 @@ export function RulesPage() {
   const [draft, setDraft] = useRemembered("rule draft", BLANK);
   const [tried, setTried] = useState<{ rule: Conditions; at: number }>();
   const [trouble, setTrouble] = useState<string>();
+  const isReader = useIsReader();
   const [isDropping, setDropping] = useState(false);
   const edit = (next: Draft) => {
     setDraft(next);
@@ -116,7 +118,7 @@ export function RulesPage() {
             </p>
           )}
           <footer>
-            <button class="primary" disabled={isSaved}>
+            <button class="primary" disabled={isSaved || isReader}>
               {isSaved ? "Stored" : isStored ? "Replace" : "Store"}
             </button>
             <button
@@ -133,11 +135,12 @@ export function RulesPage() {
             <button
               type="button"
               class="plain"
-              disabled={!isStored}
+              disabled={!isStored || isReader}
               onClick={() => (isDropping ? order("rules/drop", { name }, BLANK) : setDropping(true))}
             >
               {isDropping ? "Drop it, and stop its feeds" : "Drop"}
             </button>
+            {isReader && <span class="faint">{onlyReads("Storing or dropping a rule")}</span>}
           </footer>
         </form>
         {tried ? (
@@ -155,8 +158,13 @@ export function RulesPage() {
 function Matches({ rule }: { rule: Conditions }) {
   const once = useOnce("matches", () => matchesOf(rule));
   const found = once.value;
+  const aside = found && (
+    <>
+      {counted(found.total, "number")} in superstep <Superstep number={found.superstep} />
+    </>
+  );
   return (
-    <Card name="Matches" aside={found && `${counted(found.total, "number")} in superstep ${count(found.superstep)}`}>
+    <Card name="Matches" aside={aside}>
       <Pending once={once} />
       {found?.complete === false && <p class="notice">A cap leaves it open whether others match.</p>}
       <div class="scroll">

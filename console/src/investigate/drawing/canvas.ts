@@ -30,6 +30,7 @@ export interface Listeners {
 export interface Arrangement {
   zoom: number;
   pan: Place;
+  isFitted: boolean;
   places: Map<Id, Place>;
 }
 
@@ -37,6 +38,8 @@ export class Canvas {
   private readonly view: Core;
   private readonly resizing: ResizeObserver;
   private settling?: ReturnType<typeof setTimeout>;
+  /** Until the view is moved, it follows the size of the window. */
+  private isFitted = false;
 
   constructor(
     container: HTMLElement,
@@ -57,12 +60,20 @@ export class Canvas {
     view.on("dbltap", "node", ({ target }) => listeners.open(target.id()));
     view.on("mouseover", "*", ({ target, renderedPosition: at }) => listeners.hover({ subject: target.data(), at }));
     view.on("mouseout viewport drag", () => listeners.hover(null));
+    view.on("viewport drag", () => void (this.isFitted = false));
     view.on("zoom", () => {
       clearTimeout(this.settling);
       this.settling = setTimeout(() => this.suitZoom(), SETTLING_MS);
     });
     this.view = view;
-    this.resizing = new ResizeObserver(() => view.resize());
+    // A notice changes the frame too, but between the halves of a double click nothing may move.
+    let windowSize = [innerWidth, innerHeight].join();
+    this.resizing = new ResizeObserver(() => {
+      const earlierSize = windowSize;
+      windowSize = [innerWidth, innerHeight].join();
+      if (this.isFitted && windowSize !== earlierSize) this.fit();
+      else view.resize();
+    });
     this.resizing.observe(container);
   }
 
@@ -93,7 +104,7 @@ export class Canvas {
       });
     });
     if (isResumed) view.viewport(this.earlier!);
-    if (isNew && !isResumed) this.fit();
+    if (isResumed ? this.earlier!.isFitted : isNew) this.fit();
     else if (!previous.includes(selected)) this.reveal(selected);
     this.suitZoom();
   }
@@ -102,6 +113,7 @@ export class Canvas {
     const { view } = this;
     view.resize().fit(view.nodes(), MARGIN);
     if (view.zoom() > FIT_ZOOM_MAX) view.zoom(FIT_ZOOM_MAX).center();
+    this.isFitted = true;
   }
 
   zoomBy(factor: number) {
@@ -117,7 +129,7 @@ export class Canvas {
   arrangement(): Arrangement {
     const { view } = this;
     const places = new Map(view.nodes().map((node) => [node.id(), { ...node.position() }] as const));
-    return { zoom: view.zoom(), pan: { ...view.pan() }, places };
+    return { zoom: view.zoom(), pan: { ...view.pan() }, isFitted: this.isFitted, places };
   }
 
   destroy() {

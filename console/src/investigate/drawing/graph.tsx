@@ -8,6 +8,7 @@ import { SCORE_HIGH, SCORE_RAISED } from "../../parts";
 import { useWriter, type Writer } from "../../region";
 import { useRemembered } from "../../remembered";
 import type { Community, Contacts, Id } from "../../shapes";
+import { identityOf } from "../identity";
 import { type Arrangement, Canvas, type Listeners } from "./canvas";
 import { type Pair, type Person, sceneOf } from "./scene";
 
@@ -39,9 +40,9 @@ async function contactsOf(ids: Id[]): Promise<Map<Id, Contacts>> {
 export function Graph({ community, selected, select, isEnlarged, setEnlarged }: Props) {
   const write = useWriter();
   // Back from another ring finds this one expanded and zoomed as it was.
-  const [label] = useState(community.label);
-  const [openedIds, setOpenedIds] = useRemembered<Id[]>(`opened ${label}`, []);
-  const [arrangement, keepArrangement] = useRemembered<Arrangement | undefined>(`arrangement ${label}`, undefined);
+  const [identity] = useState(() => identityOf(community));
+  const [openedIds, setOpenedIds] = useRemembered<Id[]>(`opened ${identity}`, []);
+  const [arrangement, keepArrangement] = useRemembered<Arrangement | undefined>(`arrangement ${identity}`, undefined);
   const [hovered, hover] = useState<Parameters<Listeners["hover"]>[0]>(null);
   const toggle = (id: Id) =>
     setOpenedIds(openedIds.includes(id) ? openedIds.filter((it) => it !== id) : [...openedIds, id]);

@@ -170,6 +170,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /readyz"
         | "GET /metrics"
         | "GET /v1/region"
+        | "GET /v1/whoami"
         | "GET /v1/timeline"
         | "GET /v1/models/{digest}"
         | "GET /v1/screen/{id}"

@@ -26,6 +26,7 @@ mod screen;
 mod shadows;
 mod sources;
 mod status;
+mod whoami;
 mod writes;
 
 use std::sync::Arc;
@@ -63,6 +64,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
     let needs = |role| from_fn_with_state((state.security().clone(), role), require);
     let monitors = OpenApiRouter::new().routes(routes!(metrics::metrics));
     let monitors = if are_metrics_open { monitors } else { monitors.route_layer(needs(Role::Monitor)) };
+    let bearers = OpenApiRouter::new().routes(routes!(whoami::whoami)).route_layer(needs(Role::Monitor));
     let scans = OpenApiRouter::new()
         .routes(routes!(inquiries::lookup))
         .routes(routes!(inquiries::neighbourhoods))
@@ -151,7 +153,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
     let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));
 
     let all = OpenApiRouter::with_openapi(<Preamble as utoipa::OpenApi>::openapi());
-    let groups = [anyone, monitors, readers, rules, analysts, writers, admins];
+    let groups = [anyone, monitors, bearers, readers, rules, analysts, writers, admins];
     let (router, document) = groups.into_iter().fold(all, OpenApiRouter::merge).split_for_parts();
     let document = Arc::new(completed(document));
     let known_parameters = from_fn_with_state(document.clone(), parameters::refuse_unknown);

@@ -120,6 +120,11 @@ impl Caller {
         Self { name: Some(name), address, account, is_feed: false, role, revoked: Some(revoked) }
     }
 
+    /// What its token allows.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
     /// Whether it may do all that an analyst may, and no more.
     pub fn is_analyst(&self) -> bool {
         self.role == Role::Analyst
