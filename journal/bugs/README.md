@@ -269,6 +269,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 ## Python and the console
 
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
+- [What got in an analyst's way in the console](console-gets-in-the-way.md)
 - [Nine false statements of the console](console-says-what-is-false.md)
 - [Seventeen ways in which the console misled](console-says-what-is-not-so.md)
 - [A Python client that was used before a fork lost writes and mixed answers](forked-python-client-shares-its-connections.md)
@@ -302,6 +303,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [With `poll_for_floor`, a read could go back for 15 s](polled-floor-goes-back.md)
 - [No answer of a query fitted the OpenAPI document](query-answers-do-not-fit-openapi.md)
 - [A query failed for the memory of a search that it did not need](search-for-callers-fails-its-query.md)
+- [A program that was off silenced the rules of later ones](rule-ends-for-another-program.md)
+- [Rules were listed from a control log that had gone back](rules-are-listed-from-an-old-log.md)
 - [A query of 349 bytes ended all inquiries of a gateway](short-query-hangs-a-gateway.md)
 - [SQL found no rows for a number that was written as dialled](sql-misreads-phone-numbers.md)
 - [SQL compared and added a null as 2^64 - 1](sql-null-is-a-huge-number.md)

@@ -22,7 +22,8 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
     client.write([Insert(SECOND, THIRD, time=NOW - 3 * DAY, kind="sms", imei=7, cell=5)])
     client.write(Insert(src, dst, 5, NOW - 4 * DAY) for src, dst in permutations(RING, 2))
     client.write(Insert(FAR, THIRD, time=NOW - days * DAY) for days in (3, 2, 1))
-    client.flag(FIRST, SECOND)
+    client.flag(FIRST, reason="A SIM box")
+    client.flag(SECOND)
     scores = {found.id: found.score for found in client.lookup([THIRD, FAR, PREMIUM]).subscribers}
     suspects = sorted(scores, key=lambda id: (-scores[id], id))
     first_columns = [
@@ -35,6 +36,8 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
         [THIRD],
         [FIRST],
         sorted({score // 100 * 100 for score in scores.values()}),
+        ["447", "371"],
+        [FIRST],
         [FIRST, SECOND],
         [FIRST],
         [NOW - 1, NOW],

@@ -1,12 +1,14 @@
 """Stored rules."""
 
+import subprocess
+import time
 from collections.abc import Callable
 
 import pytest
-from conftest import Cluster
+from conftest import BINARY, PATIENCE, Cluster
 
 import tidewater
-from tidewater import Flag, Insert, Rule
+from tidewater import Alerts, Flag, Insert, Rule
 
 
 def test_a_rule_on_two_programs_is_stored_tried_replaced_and_dropped(start: Callable[..., Cluster]) -> None:
@@ -22,3 +24,20 @@ def test_a_rule_on_two_programs_is_stored_tried_replaced_and_dropped(start: Call
         client.rules.drop("busy")
         with pytest.raises(KeyError):
             client.rules.drop("busy")
+
+
+def test_a_rule_goes_on_while_an_earlier_program_that_lacks_its_columns_is_off(start: Callable[..., Cluster]) -> None:
+    cluster = start("--programs", "fraud,degrees")
+    client = cluster.client()
+    client.rules.create("wide", "degree >= 2")
+    subprocess.run([BINARY, "program", "off", "fraud", "--url", cluster.urls[0]], check=True)
+    deadline = time.monotonic() + PATIENCE
+    while client.status().programs[0].columns:
+        assert time.monotonic() < deadline
+    events = client.alerts_where("degree >= 2")
+    client.write([Insert(1, 2), Insert(1, 3)])
+    assert [alert["id"] for alert in next(it for it in events if isinstance(it, Alerts)).alerts] == [1]
+    assert [row[0] for row in client.rules.test("wide").rows] == [1]
+    assert client.rules.list() == [Rule("wide", "degree >= 2")]
+    with pytest.raises(tidewater.Refused, match="409"):
+        client.query("SELECT score FROM subscribers")

@@ -27,6 +27,8 @@ pub(crate) mod publish_pins {
     pub(crate) const EXCERPT_PAGES: usize = 8;
     /// So many activities are a few MiB at most.
     pub(crate) const WHOLE_ACTIVITIES_MAX: usize = 256;
+    /// So many marks take about a MiB with the longest notes.
+    pub(crate) const NOTED_MARKS_MAX: usize = 2_048;
 }
 
 pub(crate) mod publish_versions {

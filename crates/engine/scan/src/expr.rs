@@ -4,10 +4,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, NULL, Value, fraction, ranges};
+use crate::{Batch, NULL, PACKED_LETTERS_MAX, Slice, Spelling, Value, fraction, is_like, ranges};
 
 /// An expression. Whoever makes one bounds its depth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +37,12 @@ pub enum Expr {
     Case(Vec<Expr>),
     /// The first that is not null.
     Coalesce(Vec<Expr>),
-    /// Whether a value's decimal digits match a pattern, as [`is_like`] says.
-    Like(Box<Expr>, Box<str>),
+    /// Whether a value's letters match a pattern, as [`is_like`] says.
+    Like(Box<Expr>, Spelling, Box<str>),
+    /// Some of a value's letters, as a text. Whoever makes one sees that they are few enough to pack.
+    Substring(Box<Expr>, Spelling, Slice),
+    /// The second of the pair that begins with a value, or null if none does. The pairs are sorted.
+    Recode(Box<Expr>, Arc<[(Value, Value)]>),
     /// A value that is known only to lie between these two. It counts as the first, except within the next two.
     Within(Box<[Expr; 2]>),
     /// Whether a condition holds for any of the values that those allow. The outcome is never null.
@@ -134,9 +139,17 @@ impl Expr {
             Self::Coalesce(operands) => operands.iter().fold(constant(NULL), |so_far, operand| {
                 pairs(&so_far, &of(operand)).map(|(first, next)| if first == NULL { next } else { first }).collect()
             }),
-            Self::Like(operand, pattern) => {
-                let matches = |value: Value| is_like(&value.to_string(), pattern).into();
-                of(operand).iter().map(|&value| if value == NULL { NULL } else { matches(value) }).collect()
+            Self::Like(operand, spelling, pattern) => {
+                let matches = |&value| spelling.read(value, |letters| is_like(letters, pattern).into());
+                of(operand).iter().map(|value| matches(value).unwrap_or(NULL)).collect()
+            }
+            Self::Substring(operand, spelling, slice) => {
+                let part = |&value| spelling.read(value, |digits| slice.of_digits(digits));
+                of(operand).iter().map(|value| part(value).unwrap_or(NULL)).collect()
+            }
+            Self::Recode(operand, pairs) => {
+                let find = |value| pairs.binary_search_by_key(value, |&(known, _)| known);
+                of(operand).iter().map(|value| find(value).map_or(NULL, |at| pairs[at].1)).collect()
             }
             Self::Within(bounds) => return bounds[0].evaluate(batch, sets),
             Self::MayHold(it) => ranges::of(it, batch, sets).iter().map(|range| range.may_hold().into()).collect(),
@@ -174,7 +187,9 @@ impl Expr {
             Self::In(operand, _)
             | Self::StartsWith(operand, _)
             | Self::Is(operand, _)
-            | Self::Like(operand, _)
+            | Self::Like(operand, ..)
+            | Self::Substring(operand, ..)
+            | Self::Recode(operand, _)
             | Self::MayHold(operand)
             | Self::IsUnsettled(operand)
             | Self::Saturates(operand) => std::slice::from_ref(operand),
@@ -191,7 +206,9 @@ impl Expr {
             Self::In(operand, _)
             | Self::StartsWith(operand, _)
             | Self::Is(operand, _)
-            | Self::Like(operand, _)
+            | Self::Like(operand, ..)
+            | Self::Substring(operand, ..)
+            | Self::Recode(operand, _)
             | Self::MayHold(operand)
             | Self::IsUnsettled(operand)
             | Self::Saturates(operand) => std::slice::from_mut(operand),
@@ -218,9 +235,14 @@ impl Expr {
         test(self) || self.operands().iter().any(|operand| operand.contains(test))
     }
 
-    /// How many columns, constants and operations it has. A pattern counts as one for each of its letters.
+    /// How many columns, constants and operations it has. A pattern counts as one for each of its letters, and a
+    /// substring for as many as it may have.
     pub fn terms(&self) -> usize {
-        let own = if let Self::Like(_, pattern) = self { 1 + pattern.len() } else { 1 };
+        let own = match self {
+            Self::Like(_, _, pattern) => 1 + pattern.len(),
+            Self::Substring(..) => PACKED_LETTERS_MAX,
+            _ => 1,
+        };
         own + self.operands().iter().map(Self::terms).sum::<usize>()
     }
 
@@ -300,27 +322,6 @@ pub(crate) fn or(left: Value, right: Value) -> Value {
 
 fn pairs(left: &[Value], right: &[Value]) -> impl Iterator<Item = (Value, Value)> {
     left.iter().copied().zip(right.iter().copied())
-}
-
-/// SQL's `LIKE`: in the pattern, `%` stands for any letters and `_` for one.
-pub fn is_like(text: &str, pattern: &str) -> bool {
-    let (mut text, mut pattern) = (text.chars(), pattern.chars());
-    // What follows the last `%`, and the text that it has yet to be tried on.
-    let mut retry = None;
-    loop {
-        match (pattern.next(), text.clone().next()) {
-            (None, None) => return true,
-            (Some('%'), _) => retry = Some((pattern.clone(), text.clone())),
-            (Some(wanted), Some(found)) if wanted == '_' || wanted == found => _ = text.next(),
-            _ => {
-                let Some((rest, untried)) = &mut retry else { return false };
-                if untried.next().is_none() {
-                    return false;
-                }
-                (pattern, text) = (rest.clone(), untried.clone());
-            }
-        }
-    }
 }
 
 /// Where the runs of numbers with a prefix begin and end, by turns: for 37, they are 37, 38, 370, 380 and so on.

@@ -34,15 +34,17 @@ mod output;
 mod pipeline;
 mod ranges;
 mod row_set;
+mod text;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::Batch;
-pub use self::expr::{Expr, Operator, is_like, is_saturated};
+pub use self::expr::{Expr, Operator, is_saturated};
 pub use self::fraction::as_float;
 pub use self::groups::{Aggregate, Grouping};
 pub use self::output::{Output, SortKey};
 pub use self::pipeline::{Execution, Partial, Pipeline};
+pub use self::text::{PACKED_LETTERS_MAX, Slice, Spelling, Texts, is_like};
 
 /// What every expression gives. It holds any id, and the sum of any column. A condition is 1, 0 or [`NULL`].
 pub type Value = i128;

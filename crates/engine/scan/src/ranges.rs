@@ -3,7 +3,7 @@
 //! A range holds every value that its expression may have. It may hold more, as that of `x - x` does.
 
 use crate::expr::{and, or, prefix_bounds};
-use crate::{Batch, Expr, NULL, Operator, Value};
+use crate::{Batch, Expr, NULL, Operator, Spelling, Value};
 
 /// The numbers from `low` to `high`, of which there may be none, and perhaps null.
 #[derive(Clone, Copy, Debug)]
@@ -90,8 +90,16 @@ pub(crate) fn of(expr: &Expr, batch: &Batch, sets: &[Vec<Value>]) -> Vec<Range> 
             let is_one_run = |low, high| run(low) == run(high);
             test(|value| Expr::StartsWith(value, *prefix), of(operand), sets, is_one_run, Range::TRUE_OR_FALSE)
         }
-        Expr::Like(operand, pattern) => {
-            test(|value| Expr::Like(value, pattern.clone()), of(operand), sets, |_, _| false, Range::TRUE_OR_FALSE)
+        Expr::Like(operand, spelling, pattern) => {
+            let either = Range { has_null: *spelling == Spelling::Text, ..Range::TRUE_OR_FALSE };
+            test(|value| Expr::Like(value, *spelling, pattern.clone()), of(operand), sets, |_, _| false, either)
+        }
+        Expr::Substring(operand, spelling, slice) => {
+            let any = Range { has_null: *spelling == Spelling::Text, ..Range::ANYTHING };
+            test(|value| Expr::Substring(value, *spelling, *slice), of(operand), sets, |_, _| false, any)
+        }
+        Expr::Recode(operand, pairs) => {
+            test(|value| Expr::Recode(value, pairs.clone()), of(operand), sets, |_, _| false, Range::ANYTHING)
         }
         Expr::Is(operand, wanted) => {
             let lacks_it = |low, high| !(low..=high).contains(wanted);
@@ -145,7 +153,7 @@ fn logical(operation: fn(Value, Value) -> Value, lefts: Vec<Range>, rights: Vec<
     lefts.into_iter().zip(rights).map(combine).collect()
 }
 
-/// A test of one value, which has one outcome for all the numbers of a range that `is_uniform`, and otherwise `either`.
+/// A function of one value, which has one outcome for all the numbers of a range that `is_uniform`, and otherwise `either`.
 fn test(
     of_value: impl Fn(Box<Expr>) -> Expr,
     operands: Vec<Range>,
@@ -183,6 +191,7 @@ mod tests {
     use fastrand::Rng;
 
     use super::*;
+    use crate::Slice;
 
     /// A number that reads the columns 0 and 1.
     fn number(random: &mut Rng, depth: u32) -> Expr {
@@ -208,14 +217,19 @@ mod tests {
     fn condition(random: &mut Rng, depth: u32) -> Expr {
         use Operator::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
         let value = number(random, depth);
-        match random.u8(..9) {
+        match random.u8(..11) {
             0 => Expr::In(Box::new(value), random.usize(..3)),
             1 => Expr::StartsWith(Box::new(value), 1),
-            2 => Expr::Like(Box::new(value), "%2".into()),
+            2 => Expr::Like(Box::new(value), Spelling::Number, "%2".into()),
             3 => Expr::Is(Box::new(value), random.choice([NULL, 1]).unwrap()),
             4 => Expr::Between(Box::new([value, number(random, 0), number(random, 0)])),
             5 => Expr::All(vec![condition(random, 0), condition(random, 0)]),
             6 => Expr::Any(vec![condition(random, 0), condition(random, 0)]),
+            7 => {
+                let last = Expr::Substring(Box::new(value), Spelling::Number, Slice { start: -1, length: 1 });
+                Expr::Like(Box::new(last), Spelling::Text, "2".into())
+            }
+            8 => Expr::Recode(Box::new(value), [(2, 1), (3, 0)].into()),
             _ => {
                 let operator = random.choice([Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual]).unwrap();
                 Expr::binary(operator, value, number(random, 0))

@@ -9,6 +9,7 @@ use tidewater_frontend::{DefaultProgram, ReadSources, Reader};
 use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
+use tidewater_query::Naming;
 use tidewater_records::Numbering;
 use tokio::time::sleep;
 
@@ -41,6 +42,7 @@ struct Owners {
     metrics: Arc<Metrics>,
     timeline: Arc<Timeline>,
     numbering: Arc<Numbering>,
+    naming: Arc<Naming>,
 }
 
 macro_rules! extractable {
@@ -53,7 +55,7 @@ macro_rules! extractable {
     )*};
 }
 
-extractable!(cluster: Cluster, writes: Writes, pins: Pins, past: Past, security: Security);
+extractable!(cluster: Cluster, naming: Naming, writes: Writes, pins: Pins, past: Past, security: Security);
 extractable!(resolve_programs: ResolvePrograms, scorers: Scorers, metrics: Metrics, timeline: Timeline, numbering: Numbering);
 
 impl GatewayState {
@@ -67,6 +69,7 @@ impl GatewayState {
     ) -> Self {
         let screening_bytes = config.screening_bytes.unwrap_or(SCREENING_BYTES);
         let cluster = Arc::new(Cluster::new(host, DefaultProgram::new(describe), screening_bytes, read_sources));
+        let naming = Arc::new(Naming { numbering: config.numbering, programs: cluster.default_program().clone() });
         let metrics = Arc::new(Metrics::new());
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
@@ -76,6 +79,7 @@ impl GatewayState {
             security: Arc::new(security),
             scorers: Arc::new(scorers),
             numbering: Arc::new(config.numbering),
+            naming,
             resolve_programs,
             cluster,
             metrics,

@@ -7,10 +7,12 @@ use tidewater_model::Fields;
 use tidewater_records::links;
 use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value, is_saturated};
 
-use crate::choices::{case, coalesce, like};
+use crate::choices::{case, coalesce};
 use crate::error::{Result, invalid};
 use crate::fractions;
+use crate::letters::{Pattern, like, substr};
 use crate::literal::{Comparison, as_written, subscriber, text};
+use crate::marks::Need;
 use crate::plan::{Planner, Set};
 use crate::rule::unwatchable;
 use crate::tables::{Field, Table, Type, first_time, link_columns};
@@ -132,6 +134,9 @@ impl<'a> Binder<'a> {
         if self.table.is_some_and(|(table, _)| table.has_results()) {
             self.planner.note_result_column(field.number);
         }
+        if field.shown_as == Type::Text {
+            self.planner.need(Need::Texts);
+        }
         Typed::new(field.value.clone(), field.shown_as)
     }
 
@@ -186,8 +191,11 @@ impl<'a> Binder<'a> {
                 Ok(Typed::condition(Expr::All(conditions), *negated))
             }
             ast::Expr::In { expr, target, negated, .. } => Ok(Typed::condition(self.is_in(expr, target)?, *negated)),
-            ast::Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
-                Ok(Typed::condition(like(self, expr, pattern)?, *negated))
+            ast::Expr::Like { negated, any: false, expr, pattern, escape_char }
+            | ast::Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                let ignores_case = matches!(tree, ast::Expr::ILike { .. });
+                let pattern = Pattern { pattern, escape: escape_char.as_deref(), ignores_case };
+                Ok(Typed::condition(like(self, expr, &pattern)?, *negated))
             }
             ast::Expr::Case { operand, conditions, else_result, .. } => {
                 case(self, operand.as_deref(), conditions, else_result.as_deref())
@@ -281,7 +289,7 @@ impl<'a> Binder<'a> {
             return position.map_or_else(unknown, |position| Ok(Typed::new(Expr::Constant(position as Value), other)));
         }
         if let (Type::Text, Some(text)) = (other, text(tree)) {
-            return self.planner.text(text);
+            return Ok(self.planner.text(text));
         }
         let typed = self.bind(tree)?;
         check_comparable(typed.shown_as, other).map(|()| typed)
@@ -356,6 +364,9 @@ impl<'a> Binder<'a> {
             }
             ("starts_with", [number, prefix]) if let Some(prefix) = text(prefix) => self.starts_with(number, prefix),
             ("coalesce", operands @ [_, ..]) => coalesce(self, operands),
+            ("substr" | "substring", [operand, start, length @ ..]) if length.len() <= 1 => {
+                substr(self, operand, start, length.first().copied())
+            }
             ("count" | "sum" | "min" | "max" | "avg", [operand]) => self.aggregate_of(&name, is_distinct, operand),
             _ => misused(&name),
         }
@@ -412,10 +423,10 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Counts the rows in which an expression is not null. A plain column never is.
+    /// Counts the rows in which an expression is not null. A plain column never is, except in a mark's note.
     fn count_values(&mut self, expr: Expr) -> Typed {
         let aggregate = match expr {
-            Expr::Column(_) => Aggregate::Count,
+            Expr::Column(_) if !matches!(self.table, Some((Table::Marks, _))) => Aggregate::Count,
             Expr::Within(bounds) => return self.count_values(bounds[0].clone()),
             _ => Aggregate::CountValues(expr),
         };
@@ -470,7 +481,9 @@ fn refuse_chain(left: &ast::Expr, left_type: Type, right_type: Type) -> Result<(
 pub(crate) fn check_comparable(left: Type, right: Type) -> Result<()> {
     match (left, right) {
         (Type::Kind(names), _) | (_, Type::Kind(names)) if left != right => not_a_kind(names),
-        (Type::Text, _) | (_, Type::Text) if left != right => invalid("text is not a number, and goes only with text"),
+        (Type::Text, _) | (_, Type::Text) if left != right => {
+            invalid("text is not a number, and goes only with text, as in substr(dst, 1, 2) = '44'")
+        }
         _ => Ok(()),
     }
 }
@@ -498,10 +511,11 @@ fn misused<T>(function: &str) -> Result<T> {
         "sum" | "min" | "max" | "avg" => format!("{function}(value)"),
         "starts_with" => "starts_with(number, 'digits')".into(),
         "coalesce" => "coalesce(value, ...)".into(),
+        "substr" | "substring" => format!("{function}(value, start) or {function}(value, start, length)"),
         "key" => "key('text')".into(),
         "stream_time" => "stream_time()".into(),
         _ => {
-            let known = "count, sum, min, max, avg, coalesce, starts_with, key and stream_time";
+            let known = "count, sum, min, max, avg, coalesce, substr, starts_with, key and stream_time";
             return invalid(format!("there is no function {function}; there are {known}"));
         }
     };

@@ -1,17 +1,13 @@
-//! `CASE`, `COALESCE` and `LIKE`.
+//! `CASE` and `COALESCE`.
 
 use sqlparser::ast::{self, BinaryOperator};
-use tidewater_scan::{Expr, NULL, Value, is_like};
+use tidewater_scan::{Expr, NULL};
 
-use crate::bind::{Binder, Typed, begins_with_zero, check_comparable};
-use crate::error::{Result, invalid};
+use crate::bind::{Binder, Typed, check_comparable};
+use crate::error::Result;
 use crate::fractions;
 use crate::literal::{literal, text};
-use crate::plan::Set;
 use crate::tables::Type;
-
-/// Twice the digits of the longest number.
-const PATTERN_BYTES_MAX: usize = 80;
 
 pub(crate) fn case(
     binder: &mut Binder,
@@ -65,7 +61,7 @@ fn choice_of_fractions(binder: &Binder, conditions: Vec<Expr>, values: Vec<[Expr
 /// Binds the values among which a choice is made, where none is null, and finds the type that holds them all.
 fn of_one_type(binder: &mut Binder, trees: &[Option<&ast::Expr>]) -> Result<(Vec<Typed>, Type)> {
     let values = trees.iter().map(|tree| match tree {
-        Some(tree) if let Some(text) = text(tree) => binder.planner.text(text).map(Some),
+        Some(tree) if let Some(text) = text(tree) => binder.planner.shown_text(text).map(Some),
         Some(tree) if literal(tree) != Some(&ast::Value::Null) => binder.bind(tree).map(Some),
         _ => Ok(None),
     });
@@ -88,7 +84,7 @@ fn kind_as_text(binder: &Binder, kind: &Typed, names: &[&str]) -> Result<Typed> 
     let mut operands = Vec::new();
     for (name, position) in names.iter().zip(0..) {
         operands.push(Expr::Is(Box::new(binder.planner.copy(kind)?.expr), position));
-        operands.push(binder.planner.text(name)?.expr);
+        operands.push(binder.planner.text(name).expr);
     }
     operands.push(Expr::Constant(NULL));
     Ok(Typed::new(Expr::Case(operands), Type::Text))
@@ -98,32 +94,4 @@ fn kind_as_text(binder: &Binder, kind: &Typed, names: &[&str]) -> Result<Typed> 
 fn wider(one: Type, other: Type) -> Type {
     let order = [Type::Boolean, Type::Count, Type::Id, Type::Unsigned, Type::Integer, Type::Fraction];
     std::cmp::max_by_key(one, other, |shown_as| order.iter().position(|it| it == shown_as))
-}
-
-/// A number is matched by its digits.
-pub(crate) fn like(binder: &mut Binder, operand: &ast::Expr, pattern: &ast::Expr) -> Result<Expr> {
-    let Some(pattern) = text(pattern).filter(|pattern| pattern.len() <= PATTERN_BYTES_MAX) else {
-        return invalid(format!("LIKE takes a pattern in quotes, of at most {PATTERN_BYTES_MAX} bytes"));
-    };
-    let (Typed { expr, shown_as }, planner) = (binder.bind(operand)?, binder.planner);
-    let texts = match shown_as {
-        Type::Kind(names) => names.to_vec(),
-        Type::Text => planner.texts().iter().map(String::as_str).collect(),
-        Type::Boolean | Type::Fraction => return invalid("LIKE takes a whole number, a kind or text"),
-        _ if !pattern.chars().all(|letter| matches!(letter, '0'..='9' | '%' | '_')) => {
-            return invalid(format!(
-                "LIKE matches a number's digits, so '{pattern}' may have only digits, % and _. A phone number has no \
-                 +, and a handset's or cell's name is not kept"
-            ));
-        }
-        _ if pattern.starts_with('0') => return begins_with_zero(pattern),
-        _ if let Some(Ok(prefix)) = pattern.strip_suffix('%').map(str::parse::<Value>) => {
-            return Ok(Expr::StartsWith(Box::new(expr), prefix));
-        }
-        _ => return Ok(Expr::Like(Box::new(expr), pattern.into())),
-    };
-    planner.spend(texts.len())?;
-    // With a member that nothing equals, a null stays null even if no text matches.
-    let matching = texts.iter().zip(0..).filter(|(text, _)| is_like(text, pattern)).map(|(_, position)| position);
-    Ok(binder.is_member(expr, Set::listed(matching.chain([-1]).collect())))
 }

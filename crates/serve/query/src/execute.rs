@@ -11,14 +11,15 @@ use tidewater_frontend::Pin;
 use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::results::edge_columns::{DST, SRC};
 use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScannedTable};
-use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeline, ROWS_MAX, Value};
+use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeline, ROWS_MAX, Texts, Value};
 
 use crate::access::{can_read_callees, named_ids, prefers_callees, simplify_counts_of_edges};
 use crate::doubts::{Doubt, NO_FIELDS, Probe};
 use crate::error::{QueryError, Result, invalid};
+use crate::marks::Marks;
 use crate::memory::{Charge, Memory};
 use crate::plan::{Plan, Set, Source};
-use crate::tables::Table;
+use crate::tables::{Table, mark_columns};
 use crate::walk::{LOOKUP_IDS_MAX, Reached, result_bytes};
 
 /// The most values in all the sets of one `SELECT`, which every worker is sent.
@@ -29,6 +30,8 @@ const WORKERS_AT_ONCE: usize = 64;
 const STREAMING_WORKERS_AT_ONCE: usize = 16;
 /// Fewer are asked if their requests, each of which has all the sets, would take more than this.
 const REQUEST_BYTES_MAX: usize = 64 << 20;
+/// A stream's page of marks then has a few MiB, even if every value is the longest reason.
+const MARK_VALUES_AT_ONCE: usize = 8_192;
 
 /// What the workers make of their rows, in no order. After an error the rest are missing.
 type Partials = BoxStream<'static, Result<Partial>>;
@@ -72,7 +75,7 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture
 }
 
 /// The same in no order, and with no bound on the number of rows. Only its subqueries, its walk and its probes need
-/// the `memory`, so a slow client keeps no other query waiting.
+/// the `memory`, so a slow client keeps no other query waiting, unless its plan holds very many marks.
 pub async fn stream(plan: &Plan, pin: &Pin, memory: Memory) -> Result<Answer<Pages>> {
     let Pipeline { grouping, output, .. } = &plan.pipeline;
     if grouping.is_some() || output.is_distinct || !output.order.is_empty() || output.limit.is_some() || plan.offset > 0
@@ -82,7 +85,12 @@ pub async fn stream(plan: &Plan, pin: &Pin, memory: Memory) -> Result<Answer<Pag
     let Answer { cells: (run, _sets), is_complete } = Run::new(plan, pin, &memory, STREAMING_WORKERS_AT_ONCE).await?;
     let run = Run { memory: Memory::new(async {}), ..run };
     run.memory.become_large().await;
-    Ok(Answer { cells: run.partials().await?.map_ok(Partial::into_cells).boxed(), is_complete })
+    let held = (plan.marks.len() > 0).then_some(memory);
+    let pages = run.partials().await?.map_ok(move |partial| {
+        let _until_the_last_page = &held;
+        partial.into_cells()
+    });
+    Ok(Answer { cells: pages.boxed(), is_complete })
 }
 
 /// Whether a query's answer would be complete, without fetching it.
@@ -97,6 +105,8 @@ struct Run {
     table: Table,
     /// What a walk has found.
     reached: Arc<[Reached]>,
+    marks: Arc<Marks>,
+    texts: Arc<Texts>,
     pipeline: Arc<Pipeline>,
     memory: Memory,
     workers_at_once: usize,
@@ -136,7 +146,8 @@ impl Run {
             simplify_counts_of_edges(&mut pipeline);
         }
         let (pin, memory) = (pin.clone(), memory.clone());
-        let run = Self { pin, table, reached: reached.into(), pipeline: Arc::new(pipeline), memory, workers_at_once };
+        let (marks, texts, pipeline) = (Arc::clone(&plan.marks), Arc::clone(plan.texts()), Arc::new(pipeline));
+        let run = Self { pin, table, reached: reached.into(), marks, texts, pipeline, memory, workers_at_once };
         for probe in &plan.probes {
             match &probe.doubt {
                 Doubt::Refusal(why) if run.finds(probe).await? => return Err(QueryError::NotKept(why.clone())),
@@ -194,6 +205,7 @@ impl Run {
             Table::Edges => self.edges_by_caller().await,
             Table::Calls => self.scan(ScannedTable::Calls).await,
             Table::Links => self.scan(ScannedTable::Links).await,
+            Table::Marks => Ok(self.read_marks()),
         }
     }
 
@@ -264,6 +276,22 @@ impl Run {
         };
         let streams: Vec<Partials> = workers.into_iter().map(pages_of).collect();
         stream::iter(streams).flatten_unordered(self.workers_at_once).boxed()
+    }
+
+    /// Runs the pipeline over the marks, which the plan has brought here.
+    fn read_marks(&self) -> Partials {
+        let (run, columns) = (self.clone(), self.pipeline.columns());
+        let rows = (MARK_VALUES_AT_ONCE / self.pipeline.width()).min(self.pipeline.step_rows());
+        let partial_from = move |first| {
+            let mut execution = Execution::new(&run.pipeline);
+            execution.push(run.marks.batch(first, rows, &columns, &run.texts))?;
+            if run.pipeline.groups_by(mark_columns::ID) {
+                execution.close_groups();
+            }
+            Ok(execution.into_partial())
+        };
+        let firsts = stream::iter((0..self.marks.len()).step_by(rows));
+        firsts.then(|first| give_way().map(move |()| first)).map(partial_from).boxed()
     }
 
     /// Fetches the results of some subscribers, and runs the pipeline over them here.

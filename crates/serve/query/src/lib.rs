@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `syntax`, `dialect` | From text to a tree, within limits on length, depth and work |
 //! | `tables`, `literal`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
-//! | `choices`, `fractions` | `CASE`, `COALESCE` and `LIKE`; exact arithmetic on averages and decimals |
+//! | `choices`, `fractions` | `CASE` and `COALESCE`; exact arithmetic on averages and decimals |
+//! | `letters`, `dictionary`, `marks` | `LIKE` and `substr`; the texts that values stand for; the one table that has texts |
 //! | `doubts` | The scans that tell whether an answer depends on what the cluster has not kept |
 //! | `access` | Which vertices, and which end of the edges, a plan has to read |
 //! | `execute`, `walk`, `memory` | Asking the workers, and merging what they send within a budget of bytes |
@@ -27,11 +28,14 @@ mod access;
 mod bind;
 mod choices;
 mod dialect;
+mod dictionary;
 mod doubts;
 mod error;
 mod execute;
 mod fractions;
+mod letters;
 mod literal;
+mod marks;
 mod memory;
 mod order;
 mod overflow;
@@ -43,7 +47,7 @@ mod tables;
 mod tests;
 mod walk;
 
-pub use tidewater_scan::{NULL, Value, as_float};
+pub use tidewater_scan::{NULL, Texts, Value, as_float};
 
 pub use self::error::QueryError;
 pub use self::execute::{Answer, answer, is_complete, stream};
@@ -51,4 +55,4 @@ pub use self::memory::{Charge, Memory};
 pub use self::plan::{Column, Plan};
 pub use self::rule::{plan_condition, plan_rule};
 pub use self::syntax::{SQL_BYTES_MAX, check_length};
-pub use self::tables::{Catalog, Type};
+pub use self::tables::{Catalog, Naming, Type};

@@ -63,6 +63,11 @@ impl Charge {
         }
         Ok(())
     }
+
+    /// Leaves its bytes charged for the rest of the query.
+    pub(crate) fn keep(mut self) {
+        self.bytes = 0;
+    }
 }
 
 impl Drop for Charge {

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -9,17 +10,19 @@ use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem};
 use tidewater_frontend::Pin;
 use tidewater_model::{Time, VertexId};
 use tidewater_protocol::results::ResultColumn;
-use tidewater_records::Numbering;
-use tidewater_scan::{Aggregate, Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Value};
+use tidewater_scan::{Aggregate, Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Texts, Value};
 
 use crate::bind::{Binder, FIRST_AGGREGATE, Typed, position_or_push, refuse_aggregates};
+use crate::dictionary::Dictionary;
 use crate::doubts::{self, Parts, Probe, Select};
 use crate::error::{Result, invalid};
 use crate::literal::{Comparison, subscriber};
+use crate::marks::{Marks, Need};
+use crate::memory::Memory;
 use crate::order::RoundedOrder;
 use crate::overflow;
-use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, quoted_texts, too_deep};
-use crate::tables::{CALL_KINDS, Catalog, LINK_KINDS, Table, Type};
+use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, too_deep};
+use crate::tables::{Catalog, Naming, Table, Type, mark_columns};
 use crate::walk::{LOOKUP_IDS_MAX, Walk};
 
 /// The most columns of an answer or of a group. With [`ROWS_MAX`], it bounds a query's memory.
@@ -28,7 +31,7 @@ const COLUMNS_MAX: usize = 64;
 const TERMS_MAX: usize = 2 * SQL_BYTES_MAX;
 /// A column is named after its expression if that has at most this many terms. Printing a tree is recursive.
 const NAMING_TERMS_MAX: usize = 16;
-/// The longest text that an answer may have, in each of any number of rows.
+/// The longest text that a statement may put in each of any number of rows.
 const TEXT_BYTES_MAX: usize = 64;
 
 /// A query that is ready to be answered.
@@ -43,8 +46,11 @@ pub struct Plan {
     pub(crate) probes: Vec<Probe>,
     pub(crate) rounded_order: Option<RoundedOrder>,
     columns: Vec<Column>,
-    /// Only the whole statement has them.
-    texts: Arc<[String]>,
+    /// A subquery has them only if it reads the marks.
+    texts: Arc<Texts>,
+    pub(crate) marks: Arc<Marks>,
+    /// What the whole statement reads of the marks.
+    need: Need,
     time_resolution: Option<Time>,
     /// The digits that the whole statement takes for ids, though they are national numbers too.
     doubtful_ids: Vec<VertexId>,
@@ -74,10 +80,9 @@ pub(crate) enum Set {
 /// What the `SELECT`s of one query share.
 pub(crate) struct Planner<'a> {
     pub(crate) catalog: &'a Catalog,
-    /// Every text that a value could stand for, in order.
-    texts: Arc<[String]>,
+    pub(crate) dictionary: &'a Dictionary,
+    need: Cell<Need>,
     depth: Cell<usize>,
-    terms: Cell<usize>,
     programs_read: RefCell<BTreeSet<usize>>,
     doubtful_ids: RefCell<BTreeSet<VertexId>>,
 }
@@ -86,22 +91,32 @@ pub(crate) struct Planner<'a> {
 type Parameter = (&'static str, Option<u64>, RangeInclusive<u64>);
 
 impl Plan {
-    /// Plans a query of a pinned superstep. As on every route, digits that are also a national number by `numbering` are
-    /// an id only if the graph has it.
-    pub async fn of(sql: &str, pin: &Pin, numbering: Numbering) -> Result<Self> {
-        let mut catalog = Catalog::of(pin, numbering);
+    /// Plans a query of a pinned superstep. As on every route, digits that are also a national number are
+    /// an id only if the graph has it. Any marks that it reads are fetched now, and charged to `memory`.
+    pub async fn of(sql: &str, pin: &Pin, naming: &Naming, memory: &Memory) -> Result<Self> {
+        let mut catalog = Catalog::of(pin, naming);
         let plan = Self::new(sql, &catalog).await?;
         for ids in plan.doubtful_ids.chunks(LOOKUP_IDS_MAX) {
             let found = ids.iter().zip(pin.lookup(ids).await?);
             catalog.absent_ids.extend(found.filter(|(_, result)| result.is_none()).map(|(id, _)| id));
         }
-        if catalog.absent_ids.is_empty() { Ok(plan) } else { Self::new(sql, &catalog).await }
+        if plan.need > Need::Nothing {
+            catalog.marks = Arc::new(Marks::read(pin, plan.need, memory).await?);
+        } else if catalog.absent_ids.is_empty() {
+            return Ok(plan);
+        }
+        Self::new(sql, &catalog).await
     }
 
     /// Plans a query. One that reads a program which has not converged gets one more column, `converged`, which is false.
     pub async fn new(sql: &str, catalog: &Catalog) -> Result<Self> {
         let (sql, catalog) = (sql.to_owned(), catalog.clone());
-        on_large_stack(move || Planner::new(&catalog, &sql).statement(&*parse_query(&sql)?)).await
+        on_large_stack(move || Self::on_this_thread(&sql, &catalog)).await
+    }
+
+    pub(crate) fn on_this_thread(sql: &str, catalog: &Catalog) -> Result<Self> {
+        let query = parse_query(sql)?;
+        Dictionary::plan_with(sql, &catalog.marks, |dictionary| Planner::new(catalog, dictionary).statement(&query))
     }
 
     /// The columns of its answer.
@@ -110,7 +125,7 @@ impl Plan {
     }
 
     /// What the values of its columns of [text](Type::Text) stand for.
-    pub fn texts(&self) -> &Arc<[String]> {
+    pub fn texts(&self) -> &Arc<Texts> {
         &self.texts
     }
 
@@ -137,14 +152,12 @@ impl Set {
 }
 
 impl<'a> Planner<'a> {
-    pub(crate) fn new(catalog: &'a Catalog, sql: &str) -> Self {
-        let kinds = CALL_KINDS.iter().chain(LINK_KINDS).map(|&kind| kind.into());
-        let texts = quoted_texts(sql).filter(|text| text.len() <= TEXT_BYTES_MAX).chain(kinds);
+    pub(crate) fn new(catalog: &'a Catalog, dictionary: &'a Dictionary) -> Self {
         Self {
             catalog,
-            texts: BTreeSet::from_iter(texts).into_iter().collect(),
+            dictionary,
+            need: Cell::default(),
             depth: Cell::new(0),
-            terms: Cell::new(0),
             programs_read: RefCell::default(),
             doubtful_ids: RefCell::default(),
         }
@@ -158,8 +171,8 @@ impl<'a> Planner<'a> {
     }
 
     pub(crate) fn spend(&self, terms: usize) -> Result<()> {
-        self.terms.set(self.terms.get() + terms);
-        if self.terms.get() > TERMS_MAX {
+        self.dictionary.terms.set(self.dictionary.terms.get() + terms);
+        if self.dictionary.terms.get() > TERMS_MAX {
             return invalid(format!(
                 "the query is too long: it has over {TERMS_MAX} terms once aliases are written out"
             ));
@@ -173,15 +186,20 @@ impl<'a> Planner<'a> {
     }
 
     /// One of the statement's texts as a value.
-    pub(crate) fn text(&self, text: &str) -> Result<Typed> {
-        match self.texts.binary_search_by(|known| known.as_str().cmp(text)) {
-            Ok(position) => Ok(Typed::new(Expr::Constant(position as Value), Type::Text)),
-            Err(_) => invalid(format!("a text that is used as a value may have at most {TEXT_BYTES_MAX} bytes")),
-        }
+    pub(crate) fn text(&self, text: &str) -> Typed {
+        Typed::new(Expr::Constant(self.dictionary.value(text)), Type::Text)
     }
 
-    pub(crate) fn texts(&self) -> &[String] {
-        &self.texts
+    /// The same for one that an answer may show.
+    pub(crate) fn shown_text(&self, text: &str) -> Result<Typed> {
+        if text.len() > TEXT_BYTES_MAX {
+            return invalid(format!("a text that is used as a value may have at most {TEXT_BYTES_MAX} bytes"));
+        }
+        Ok(self.text(text))
+    }
+
+    pub(crate) fn need(&self, need: Need) {
+        self.need.set(self.need.get().max(need));
     }
 
     pub(crate) fn note_result_column(&self, number: usize) {
@@ -196,9 +214,9 @@ impl<'a> Planner<'a> {
         !self.catalog.absent_ids.contains(&id)
     }
 
-    pub(crate) fn statement(self, query: &ast::Query) -> Result<Plan> {
+    fn statement(self, query: &ast::Query) -> Result<Plan> {
         let mut plan = self.query(query, false)?;
-        plan.texts = self.texts;
+        (plan.texts, plan.need) = (Arc::clone(self.dictionary.texts()), self.need.get());
         plan.doubtful_ids.extend(self.doubtful_ids.take());
         if self.programs_read.take().into_iter().any(|program| !self.catalog.programs[program].has_converged) {
             let Output { columns, order, .. } = &mut plan.pipeline.output;
@@ -213,11 +231,12 @@ impl<'a> Planner<'a> {
         let ast::SetExpr::Select(select) = &*query.body else {
             return invalid("a query is one SELECT, with no parentheses around it");
         };
-        let (source, table_name) = self.source(&select.from)?;
+        let (source, own_condition, table_name) = self.source(&select.from)?;
         let table = if let Source::Table(table) = source { table } else { Table::Reached };
         let mut binder = Binder::new(self, Some((table, &table_name)));
         let (names, selected) = self.projection(&mut binder, table, &select.projection)?;
-        let filter = conjuncts(select.selection.as_ref().map(|tree| binder.condition(tree)).transpose()?);
+        let mut filter = conjuncts(select.selection.as_ref().map(|tree| binder.condition(tree)).transpose()?);
+        filter.extend(own_condition);
         filter.iter().try_for_each(|condition| refuse_aggregates(condition, "WHERE"))?;
 
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
@@ -264,15 +283,17 @@ impl<'a> Planner<'a> {
             offset,
             probes,
             rounded_order,
-            texts: Arc::default(),
+            texts: if table == Table::Marks { Arc::clone(self.dictionary.texts()) } else { Arc::default() },
+            marks: Arc::clone(&self.catalog.marks),
+            need: Need::Nothing,
             time_resolution: shows_rounded_times.then(|| self.catalog.time_resolution()),
             doubtful_ids: Vec::new(),
             columns: names.into_iter().zip(selected).map(|(name, it)| Column { name, shown_as: it.shown_as }).collect(),
         })
     }
 
-    /// The source of rows, and what the query calls it.
-    fn source(&self, from: &[ast::TableWithJoins]) -> Result<(Source, String)> {
+    /// The source of rows, any condition that its name implies, and what the query calls it.
+    fn source(&self, from: &[ast::TableWithJoins]) -> Result<(Source, Option<Expr>, String)> {
         const ID: RangeInclusive<u64> = 0..=u64::MAX;
         const MAX_DEGREE: Parameter = ("max_degree", Some(1024), 0..=u64::MAX);
         let [ast::TableWithJoins { relation: ast::TableFactor::Table { name, alias, args, .. }, .. }] = from else {
@@ -289,6 +310,10 @@ impl<'a> Planner<'a> {
             ("edges", None) => Source::Table(Table::Edges),
             ("calls", None) => Source::Table(Table::Calls),
             ("links", None) => Source::Table(Table::Links),
+            ("marks" | "flags", None) => {
+                self.need(Need::Numbers);
+                Source::Table(Table::Marks)
+            }
             ("neighbours", Some(given)) => {
                 let parameters = [("id", None, ID), ("hops", Some(2), 1..=4), MAX_DEGREE];
                 let [start, hops, max_degree] = self.arguments(&name, &given.args, parameters)?;
@@ -300,11 +325,12 @@ impl<'a> Planner<'a> {
                 Source::Walk(Walk { start, end: Some(end), hops, max_degree })
             }
             _ => {
-                let known = "subscribers, edges, calls, links, neighbours(id) and path(a, b)";
+                let known = "subscribers, edges, calls, links, marks, flags, neighbours(id) and path(a, b)";
                 return invalid(format!("there is no such table or function as {name}; there are {known}"));
             }
         };
-        Ok((source, alias.as_ref().map_or(name, |alias| alias.name.value.clone())))
+        let condition = (name == "flags").then_some(Expr::Column(mark_columns::STATE));
+        Ok((source, condition, alias.as_ref().map_or(name, |alias| alias.name.value.clone())))
     }
 
     fn arguments<const N: usize>(
@@ -339,10 +365,13 @@ impl<'a> Planner<'a> {
         Ok(values)
     }
 
-    fn constant(&self, tree: &ast::Expr, name: &str, range: RangeInclusive<u64>) -> Result<u64> {
+    pub(crate) fn constant<T>(&self, tree: &ast::Expr, name: &str, range: RangeInclusive<T>) -> Result<T>
+    where
+        T: TryFrom<Value> + PartialOrd + Display,
+    {
         match Binder::new(self, None).whole_number(tree)? {
             Expr::Constant(value)
-                if let Ok(value) = u64::try_from(value)
+                if let Ok(value) = T::try_from(value)
                     && range.contains(&value) =>
             {
                 Ok(value)
@@ -365,12 +394,12 @@ impl<'a> Planner<'a> {
                     aliases.extend(columns.last().cloned());
                 }
                 SelectItem::UnnamedExpr(tree) => {
-                    let terms_before = self.terms.get();
+                    let terms_before = self.dictionary.terms.get();
                     let typed = binder.bind(tree)?;
                     let name = match tree {
                         ast::Expr::Identifier(name) => name.value.clone(),
                         ast::Expr::CompoundIdentifier(parts) => parts[parts.len() - 1].value.clone(),
-                        _ if self.terms.get() - terms_before <= NAMING_TERMS_MAX => tree.to_string(),
+                        _ if self.dictionary.terms.get() - terms_before <= NAMING_TERMS_MAX => tree.to_string(),
                         _ => format!("column{}", columns.len() + 1),
                     };
                     columns.push((name.to_ascii_lowercase(), typed));

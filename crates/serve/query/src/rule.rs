@@ -1,10 +1,12 @@
 //! Rules: conditions on a subscriber's results, whose changes a feed of alerts tells.
 
+use sqlparser::ast;
 use tidewater_programs::{Meaning, ROW_COLUMNS_MAX, Row};
 use tidewater_protocol::results::{ResultColumn, Rule};
 use tidewater_scan::Expr;
 
 use crate::bind::{Binder, refuse_aggregates};
+use crate::dictionary::Dictionary;
 use crate::doubts::{as_kept, has_bounds, may_hold_unseen, refuse_beyond_caps};
 use crate::error::{QueryError, Result};
 use crate::plan::{Planner, Set};
@@ -39,10 +41,15 @@ impl Catalog {
 }
 
 fn bind(text: &str, catalog: &Catalog) -> Result<Rule> {
-    let planner = Planner::new(catalog, text);
-    let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
+    let tree = parse_condition(text)?;
+    Dictionary::plan_with(text, &catalog.marks, |dictionary| bind_tree(&tree, &Planner::new(catalog, dictionary)))
+}
+
+fn bind_tree(tree: &ast::Expr, planner: &Planner) -> Result<Rule> {
+    let catalog = planner.catalog;
+    let mut binder = Binder::new(planner, Some((Table::Subscribers, "subscribers")));
     // As in a `WHERE`, a row for which the condition is null does not match.
-    let mut condition = Expr::Is(Box::new(binder.condition(&parse_condition(text)?)?), 1);
+    let mut condition = Expr::Is(Box::new(binder.condition(tree)?), 1);
     refuse_aggregates(&condition, "a rule")?;
     refuse_beyond_caps(catalog, Table::Subscribers, &condition, &binder.sets, true)?;
     if has_bounds(&condition) {

@@ -23,16 +23,16 @@ pub(crate) const DEPTH_MAX: usize = 64;
 const STACK_BYTES: usize = 64 << 20;
 
 const KEYWORDS: &str = "SELECT DISTINCT ALL AS FROM WHERE GROUP BY HAVING ORDER ASC DESC LIMIT OFFSET AND OR NOT BETWEEN IN \
-                        IS NULL TRUE FALSE CASE WHEN THEN ELSE END LIKE";
+                        IS NULL TRUE FALSE CASE WHEN THEN ELSE END LIKE ILIKE ESCAPE";
 /// These are refused by name. As names of columns or aliases, they would get a puzzling error or none.
 const UNSUPPORTED: &str = "JOIN UNION INTERSECT EXCEPT WITH INTO INSERT UPDATE DELETE CREATE DROP ALTER";
 /// The same for parts of a `SELECT`, each with what to write in its place.
 const REPLACED: [(&str, &str); 10] = [
     ("FETCH", "write LIMIT"),
-    ("OVER", "there are no window functions"),
+    ("OVER", "for window functions, use the Python client's duckdb()"),
     ("FILTER", "put a CASE within the aggregate"),
-    ("CAST", "multiply by 1.0 for a fraction"),
-    ("ILIKE", "write LIKE"),
+    ("CAST", "multiply by 1.0 for a fraction. LIKE and substr take a number as it is"),
+    ("SYSTEM_TIME", "the cluster keeps only the present, and `tidewater snapshot` the past"),
     ("EXISTS", "write IN and a subquery"),
     ("INTERVAL", "times are Unix seconds"),
     ("NULLS", "nulls come last"),
@@ -109,7 +109,10 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             Token::Word(word) if word.quote_style.is_none() => {
                 let find_in = |list: &'static str| list.split(' ').find(|it| it.eq_ignore_ascii_case(&word.value));
                 if let Some(keyword) = find_in(UNSUPPORTED) {
-                    return invalid(format!("{keyword} is not supported: a query is one SELECT from one table"));
+                    return invalid(format!(
+                        "{keyword} is not supported: a query is one SELECT from one table. For more, use the Python \
+                         client's duckdb()"
+                    ));
                 }
                 if let Some((keyword, advice)) = REPLACED.iter().find(|it| it.0.eq_ignore_ascii_case(&word.value)) {
                     return invalid(format!("{keyword} is not supported: {advice}"));

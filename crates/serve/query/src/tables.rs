@@ -1,9 +1,10 @@
 //! The tables, and the names and types of their columns.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewater_cluster::control::Control;
-use tidewater_frontend::{Pin, ReadError, ensure_on};
+use tidewater_frontend::{DefaultProgram, Pin, ReadError, ensure_on};
 use tidewater_model::{Time, VertexId, Window};
 use tidewater_programs::{ABSENT, Cap, Column, Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
 use tidewater_protocol::results::{Layout, ResultColumn, Stamp, edge_columns};
@@ -11,6 +12,7 @@ use tidewater_records::Numbering;
 use tidewater_scan::{Expr, Operator, Value};
 
 use crate::error::{Result, invalid};
+use crate::marks::Marks;
 
 /// What a value stands for, and so how it is shown. A value of any type may be null.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,12 +31,13 @@ pub enum Type {
     Fraction,
     /// A position among these names, which are in alphabetical order.
     Kind(&'static [&'static str]),
-    /// The same among the plan's [texts](crate::Plan::texts).
+    /// Letters, which the plan's [texts](crate::Plan::texts) give.
     Text,
 }
 
 pub(crate) const CALL_KINDS: &[&str] = &["sms", "voice"];
 pub(crate) const LINK_KINDS: &[&str] = &["cell", "imei"];
+pub(crate) const MARK_STATES: &[&str] = &["cleared", "flagged"];
 
 /// The numbers of some columns of `calls`.
 pub(crate) mod call_columns {
@@ -50,6 +53,24 @@ pub(crate) mod link_columns {
     pub(crate) const TIME: usize = 3;
 }
 
+/// The same for `marks`.
+pub(crate) mod mark_columns {
+    pub(crate) const ID: usize = 0;
+    pub(crate) const STATE: usize = 1;
+    pub(crate) const SET_BY: usize = 2;
+    pub(crate) const SET_AT: usize = 3;
+    pub(crate) const REASON: usize = 4;
+}
+
+/// How a gateway reads what people write.
+#[derive(Clone, Default)]
+pub struct Naming {
+    /// For subscribers' numbers.
+    pub numbering: Numbering,
+    /// For a bare name, which is the first program's that has it, even if that is switched off.
+    pub programs: DefaultProgram,
+}
+
 /// What a query's meaning depends on, besides its text.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -60,6 +81,8 @@ pub struct Catalog {
     pub(crate) numbering: Numbering,
     /// Digits that are known to be no id in the graph, and so are read as a national number.
     pub(crate) absent_ids: BTreeSet<VertexId>,
+    /// They are read only for a statement that needs them.
+    pub(crate) marks: Arc<Marks>,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +90,8 @@ pub(crate) struct Program {
     pub(crate) schema: Schema,
     /// An error if it is switched off.
     pub(crate) state: std::result::Result<(), ReadError>,
+    /// The columns that it has while it is on, if they are known.
+    pub(crate) columns_when_on: Option<Vec<Column>>,
     pub(crate) has_converged: bool,
 }
 
@@ -78,6 +103,7 @@ pub(crate) enum Table {
     Edges,
     Calls,
     Links,
+    Marks,
 }
 
 /// One column of a table.
@@ -93,24 +119,25 @@ pub(crate) struct Field {
 
 impl Catalog {
     /// The catalog for queries of a pinned superstep.
-    pub(crate) fn of(pin: &Pin, numbering: Numbering) -> Self {
-        Self { numbering, ..Self::new(pin.control(), pin.layout(), pin.stamp(), Some(pin.summary().stream_time.time)) }
+    pub(crate) fn of(pin: &Pin, naming: &Naming) -> Self {
+        let catalog = Self::new(pin.control(), pin.layout(), &naming.programs, pin.stamp());
+        Self { numbering: naming.numbering, stream_time: Some(pin.summary().stream_time.time), ..catalog }
     }
 
     /// The catalog for rules, which belong to no one superstep.
-    pub fn for_rules(control: &Control, layout: &Layout) -> Self {
-        Self::new(control, layout, Stamp::default(), None)
+    pub fn for_rules(control: &Control, layout: &Layout, programs: &DefaultProgram) -> Self {
+        Self::new(control, layout, programs, Stamp::default())
     }
 
-    fn new(control: &Control, layout: &Layout, stamp: Stamp, stream_time: Option<Time>) -> Self {
+    fn new(control: &Control, layout: &Layout, programs: &DefaultProgram, stamp: Stamp) -> Self {
         let program = |(number, schema): (usize, &Schema)| Program {
             schema: schema.clone(),
             state: ensure_on(control, layout, number),
+            columns_when_on: programs.with_schema(layout, number, |schema| schema.columns.clone()),
             has_converged: stamp.has_converged(number),
         };
         Self {
             programs: layout.schemas.iter().enumerate().map(program).collect(),
-            stream_time,
             window: layout.epoch.settings.window.map(Window::new),
             ..Self::default()
         }
@@ -181,10 +208,11 @@ impl Catalog {
             return Ok(Some(field));
         }
         for (number, program) in self.programs_of(table) {
-            // A program that is off has no known columns, and a later one's must not be passed off as its own.
-            program.state.clone()?;
-            if let Some(field) = program.fields(number).find(is_named) {
-                return Ok(Some(field));
+            match &program.state {
+                // A later program's column must not be passed off as that of one which is off.
+                Err(is_off) if program.may_have(name) => return Err(is_off.clone().into()),
+                Ok(()) if let Some(field) = program.fields(number).find(is_named) => return Ok(Some(field)),
+                _ => {}
             }
         }
         Ok(None)
@@ -205,7 +233,7 @@ impl Catalog {
 
     /// The columns that do not depend on the programs.
     fn fixed_fields(&self, table: Table) -> Vec<Field> {
-        use Type::{Boolean, Count, Id, Kind, Unsigned};
+        use Type::{Boolean, Count, Id, Kind, Text, Unsigned};
         let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field {
             name: name.into(),
             number,
@@ -225,6 +253,13 @@ impl Catalog {
                 ("duration", Count),
                 ("kind", Kind(CALL_KINDS)),
                 ("answered", Boolean),
+            ]),
+            Table::Marks => in_order(&[
+                ("id", Id),
+                ("state", Kind(MARK_STATES)),
+                ("set_by", Text),
+                ("set_at", Count),
+                ("reason", Text),
             ]),
             Table::Links => {
                 let mut fields = in_order(&[("subscriber", Id), ("kind", Kind(LINK_KINDS)), ("value", Unsigned)]);
@@ -275,6 +310,13 @@ fn is_absent(column: usize) -> Expr {
 }
 
 impl Program {
+    /// Whether a name, bare or with this program's before it, may be that of one of its columns.
+    fn may_have(&self, name: &str) -> bool {
+        let is_named = |column: &Column| column.name.eq_ignore_ascii_case(name);
+        name.to_ascii_lowercase().starts_with(&format!("{}_", self.schema.name))
+            || self.columns_when_on.as_ref().is_none_or(|columns| columns.iter().any(is_named))
+    }
+
     fn fields(&self, program: usize) -> impl Iterator<Item = Field> {
         (0..self.schema.columns.len()).map(move |column| self.field(program, column))
     }

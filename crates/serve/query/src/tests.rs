@@ -4,6 +4,7 @@ mod choices;
 mod costs;
 mod doubts;
 mod fallbacks;
+mod letters;
 mod literals;
 mod nestings;
 mod nulls;
@@ -25,7 +26,7 @@ pub(crate) fn catalog() -> Catalog {
     let program = |name: &str, columns: &[(&str, Meaning)]| {
         let columns = columns.iter().map(|&(name, meaning)| Column::new(name, meaning, 8)).collect();
         let schema = Schema { name: name.into(), rounds: 1, columns, group_columns: Vec::new() };
-        Program { schema, state: Ok(()), has_converged: true }
+        Program { schema, state: Ok(()), columns_when_on: None, has_converged: true }
     };
     let programs = vec![
         program("first", &[("community", Meaning::Id), ("score", Meaning::Number), ("flagged", Meaning::Boolean)]),
@@ -158,6 +159,12 @@ fn a_bare_name_is_the_first_programs_and_never_falls_to_another_while_that_is_of
     catalog.programs[0].state = Err(ReadError::Unavailable);
     assert!(matches!(plan("SELECT score FROM subscribers", &catalog), Err(QueryError::Read(_))));
     assert_eq!(names("SELECT *, second_score FROM subscribers", &catalog), "id second_score second_depth second_score");
+
+    catalog.programs[0].columns_when_on = Some(catalog.programs[0].schema.columns.clone());
+    assert_eq!(names("SELECT *, depth FROM subscribers", &catalog), "id second_score depth depth");
+    for name in ["SCORE", "first_score"] {
+        assert!(matches!(plan(&format!("SELECT {name} FROM subscribers"), &catalog), Err(QueryError::Read(_))));
+    }
 }
 
 #[test]
@@ -210,6 +217,8 @@ fn no_mutation_of_a_query_makes_the_planner_or_its_plan_panic() {
     ];
     let corpus = [&corpus[..], &[
         "SELECT CASE WHEN dst LIKE '%3_' THEN 'a' ELSE kind END , coalesce ( duration / 0.5 , NULL , 2 ) FROM calls LIMIT 2 OFFSET 1",
+        "SELECT substr ( CASE WHEN src > 1 THEN substr ( dst , - 2 ) ELSE kind END , 2 , 3 ) ILIKE 'é!%' ESCAPE '!' FROM calls",
+        "SELECT substr ( max ( reason ) , 2 ) , coalesce ( set_by , 'x' ) LIKE '_%' FROM flags GROUP BY set_by",
         "SELECT CASE max ( time ) WHEN 1 THEN avg ( weight * 1.5 ) END FROM edges WHERE first_time > 9 HAVING avg ( dst ) > 1",
     ]].concat();
     let odd = ["'", "\"", "--", "/*", "é", "\0", "1e9", "1.", "ALL", "NULL", "[", "::", "$1", "x'0'", "\"\""];

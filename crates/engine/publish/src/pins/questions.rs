@@ -4,11 +4,11 @@ use bytes::Bytes;
 use itertools::Itertools;
 use tidewater_lanes::{Request, Slot, Vertices, Wanted};
 use tidewater_model::{Edge, Mark, Rank, VertexId};
-use tidewater_protocol::results::{Contact, Contacts, Cursor, Page, PinnedQuery};
+use tidewater_protocol::results::{Contact, Contacts, Cursor, NotedMark, Page, PinnedQuery};
 
 use super::graph::{PinnedGraph, Vertex};
 use super::page;
-use crate::limits::publish_pins::{EXCERPT_PAGES, WHOLE_ACTIVITIES_MAX};
+use crate::limits::publish_pins::{EXCERPT_PAGES, NOTED_MARKS_MAX, WHOLE_ACTIVITIES_MAX};
 
 /// What a question needs of a snapshot. `None` if it is not about the graph.
 pub(super) fn request_for(query: &PinnedQuery, page_items_max: usize) -> Option<Request> {
@@ -22,6 +22,7 @@ pub(super) fn request_for(query: &PinnedQuery, page_items_max: usize) -> Option<
         PinnedQuery::Edges { cursor, .. } => stretch(Vertices::Owned, cursor, Wanted::CONTACTS),
         PinnedQuery::Owners { cursor, .. } => stretch(Vertices::Owned, cursor, Wanted::HEADS),
         PinnedQuery::Marked { cursor, .. } => stretch(Vertices::Marked, cursor, Wanted::HEADS),
+        PinnedQuery::NotedMarks { cursor, .. } => stretch(Vertices::Marked, cursor, Wanted::STORED),
         PinnedQuery::Activities { cursor, .. } | PinnedQuery::PackedActivities { cursor, .. } => {
             stretch(Vertices::Owned, cursor, Wanted::STORED)
         }
@@ -99,11 +100,18 @@ impl Questioned<'_> {
                 reply.with(Some(cleared.map(|vertex| graph.id(vertex)).collect()))
             }
             PinnedQuery::Marks { ids, reply } => {
-                let mark = |vertex| Some((graph.id(vertex), graph.mark(vertex)?, graph.mark_note(vertex)));
-                reply.with(Some(self.listed(&ids).flatten().filter_map(mark).collect()))
+                reply.with(Some(self.listed(&ids).flatten().filter_map(|vertex| self.noted_mark(vertex)).collect()))
+            }
+            PinnedQuery::NotedMarks { cursor, reply } => {
+                let marks = self.owned_from(cursor).filter_map(|(at, vertex)| Some((at, self.noted_mark(vertex)?)));
+                reply.with(Some(self.page(marks, self.page_items_max.min(NOTED_MARKS_MAX))))
             }
             _ => unreachable!("the question is about the graph"),
         }
+    }
+
+    fn noted_mark(&self, vertex: Vertex) -> Option<NotedMark> {
+        Some((self.graph.id(vertex), self.graph.mark(vertex)?, self.graph.mark_note(vertex)))
     }
 
     /// A page also ends where an excerpt does.

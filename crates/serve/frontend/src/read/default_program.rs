@@ -29,20 +29,30 @@ impl DefaultProgram {
     /// The number of the first program that fits, be it on or off. One that is off and cannot be described is taken to
     /// fit, since another's results must not be passed off as its own.
     pub fn first(&self, layout: &Layout, fits: impl Fn(&Schema) -> bool) -> Option<usize> {
-        let mut programs = layout.schemas.iter().zip(&layout.epoch.settings.programs);
-        programs.position(|(schema, spec)| if spec.is_off { self.may_fit(spec, &fits) } else { fits(schema) })
+        (0..layout.schemas.len()).find(|&program| self.with_schema(layout, program, &fits).unwrap_or(true))
     }
 
-    fn may_fit(&self, spec: &ProgramSpec, fits: impl Fn(&Schema) -> bool) -> bool {
+    /// What `read` makes of the schema that a program has while it is on. `None` if that is not known.
+    pub fn with_schema<T>(&self, layout: &Layout, program: usize, read: impl FnOnce(&Schema) -> T) -> Option<T> {
+        let Some(spec) = layout.epoch.settings.programs.get(program).filter(|spec| spec.is_off) else {
+            return Some(read(&layout.schemas[program]));
+        };
         if let Some((_, schema)) = self.described.read().iter().find(|(known, _)| known == spec) {
-            return schema.as_ref().is_none_or(fits);
+            return schema.as_ref().map(read);
         }
         let schema = (self.describe)(&ProgramSpec { is_off: false, ..spec.clone() });
-        let may_fit = schema.as_ref().is_none_or(fits);
+        let outcome = schema.as_ref().map(read);
         let mut described = self.described.write();
         described.insert(0, (spec.clone(), schema));
         described.truncate(ProgramSet::CAPACITY);
-        may_fit
+        outcome
+    }
+}
+
+/// It can describe no program.
+impl Default for DefaultProgram {
+    fn default() -> Self {
+        Self::new(Arc::new(|_| None))
     }
 }
 

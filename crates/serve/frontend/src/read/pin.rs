@@ -9,13 +9,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Task, race};
-use tidewater_model::{ActivityTotals, Edge, Mark, MarkNote, Rank, Superstep, Time, VertexId};
+use tidewater_model::{ActivityTotals, Edge, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
 use tidewater_protocol::results::{
-    Contacts, Cursor, Digests, Layout, News, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Proof, Scan, ScanPage,
-    Selection, Stamp, Summary, VertexResult, pinned_query,
+    Contacts, Cursor, Digests, Layout, News, NotedMark, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Proof, Scan,
+    ScanPage, Selection, Stamp, Summary, VertexResult, pinned_query,
 };
 use tidewater_protocol::rpc::{Request, ask, ask_all};
 
@@ -196,6 +196,11 @@ impl Pin {
         }
     }
 
+    /// Every mark with its note, from its owner.
+    pub fn noted_marks(&self) -> Pages<NotedMark> {
+        self.pages(|cursor| pinned_query::NotedMarks { cursor })
+    }
+
     /// Those of some numbers that are cleared. Every worker is asked, since no result names the owner of one that has
     /// no calls.
     pub async fn cleared_among(&self, ids: &[VertexId]) -> Result<BTreeSet<VertexId>, ReadError> {
@@ -205,7 +210,7 @@ impl Pin {
     }
 
     /// The marks of those of some numbers that have one, each with its note. Every worker is asked, likewise.
-    pub async fn marks(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, Mark, Option<MarkNote>)>, ReadError> {
+    pub async fn marks(&self, ids: &[VertexId]) -> Result<Vec<NotedMark>, ReadError> {
         let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Marks { ids: ids.to_vec() }));
         Ok(try_join_all(asking).await?.concat())
     }

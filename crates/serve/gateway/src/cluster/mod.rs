@@ -31,7 +31,7 @@ use tokio::time::timeout;
 
 use self::arrivals::Ticks;
 use self::replicas::{deciding, is_in_step};
-use crate::limits::WAIT_MAX;
+use crate::limits::{ORDER_LIMIT, WAIT_MAX};
 use crate::parse::Clock;
 use crate::refusal::Refusal;
 
@@ -107,6 +107,14 @@ impl Cluster {
         Ok(reader.control())
     }
 
+    /// The same for an answer that comes from the control log alone, which must not be one that has gone back.
+    pub async fn own_control(&self) -> Result<&Control, Refusal> {
+        let writer = self.writer(ORDER_LIMIT).await?;
+        writer.ensure_own_control_log().await?;
+        orders::in_time(writer.control().catch_up()).await?;
+        Ok(writer.control())
+    }
+
     pub fn control_log(&self) -> &dyn Log {
         &*self.host.control
     }
@@ -136,6 +144,10 @@ impl Cluster {
     pub async fn screener(&self, wait: Duration) -> Result<&Screener, Refusal> {
         self.frontend(wait).await?;
         Ok(self.screener.get().expect("it is set before the frontend"))
+    }
+
+    pub fn default_program(&self) -> &DefaultProgram {
+        &self.default_program
     }
 
     /// The name of the first program that finds rings, or else of the first.

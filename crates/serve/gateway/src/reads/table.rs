@@ -1,5 +1,6 @@
 //! Rows of numbers as JSON, or as CSV or Parquet a page at a time, so that a table of any size takes little memory.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
@@ -13,7 +14,7 @@ use parquet::schema::types::Type;
 use serde::{Serialize, Serializer};
 use tidewater_api::ExportFormat;
 use tidewater_programs::ABSENT;
-use tidewater_query::{NULL, as_float};
+use tidewater_query::{NULL, Texts, as_float};
 
 use crate::refusal::Refusal;
 
@@ -68,7 +69,9 @@ pub enum Form {
     /// As the floats that a query's fractions stand for.
     Fraction,
     /// As the name at that position.
-    Name(Arc<[String]>),
+    Name(&'static [&'static str]),
+    /// As the texts that a query's values stand for.
+    Text(Arc<Texts>),
     /// As so many bytes, which [`push_bytes`] has put in further cells. Only the last column of Parquet may have this form.
     Bytes,
 }
@@ -90,7 +93,7 @@ pub struct Encoder<C> {
 
 enum Output<C> {
     Csv(Vec<u8>),
-    Parquet { writer: Box<SerializedFileWriter<Vec<u8>>>, cells: Vec<C> },
+    Parquet { writer: Box<SerializedFileWriter<Vec<u8>>>, cells: Vec<C>, text_bytes: usize },
 }
 
 impl Column {
@@ -103,6 +106,18 @@ impl Column {
     }
 }
 
+impl Form {
+    /// The letters of a cell, which only names and texts have.
+    fn text(&self, cell: i128) -> Cow<'_, str> {
+        match self {
+            _ if cell == NULL => Cow::default(),
+            Self::Name(names) => names[cell as usize].into(),
+            Self::Text(texts) => texts.text(cell),
+            _ => Cow::default(),
+        }
+    }
+}
+
 impl<C: Cell> Serialize for JsonCell<'_, C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(form, cell) = *self;
@@ -112,7 +127,7 @@ impl<C: Cell> Serialize for JsonCell<'_, C> {
             Form::Boolean => serializer.serialize_bool(cell.into() != 0),
             Form::Over(divisor) => serializer.serialize_f64(cell.into() as f64 / divisor),
             Form::Fraction => serializer.serialize_f64(as_float(cell.into())),
-            Form::Name(names) => serializer.serialize_str(&names[cell.into() as usize]),
+            Form::Name(_) | Form::Text(_) => serializer.serialize_str(&form.text(cell.into())),
         }
     }
 }
@@ -134,7 +149,7 @@ impl<C: Cell> Encoder<C> {
                 Output::Csv(header.into_inner().map_err(Refusal::unavailable)?)
             }
             ExportFormat::Parquet => {
-                Output::Parquet { writer: Box::new(parquet_writer::<C>(&columns)?), cells: Vec::new() }
+                Output::Parquet { writer: Box::new(parquet_writer::<C>(&columns)?), cells: Vec::new(), text_bytes: 0 }
             }
         };
         Ok(Self { columns, output })
@@ -147,9 +162,16 @@ impl<C: Cell> Encoder<C> {
                 rows(&self.columns, page).for_each(|row| write_line(text, &self.columns, row));
                 Ok(std::mem::take(text).into())
             }
-            Output::Parquet { writer, cells } => {
+            Output::Parquet { writer, cells, text_bytes } => {
                 cells.extend(page);
-                if size_of_val(&cells[..]) >= ROW_GROUP_BYTES {
+                for (at, Column { form, .. }) in self.columns.iter().enumerate() {
+                    if let Form::Text(_) = form {
+                        let texts = rows(&self.columns, page).map(|row| form.text(row[at].into()));
+                        *text_bytes += texts.map(|text| text.len()).sum::<usize>();
+                    }
+                }
+                if size_of_val(&cells[..]) + *text_bytes >= ROW_GROUP_BYTES {
+                    *text_bytes = 0;
                     write_row_group(writer, &self.columns, &std::mem::take(cells))?;
                 }
                 Ok(std::mem::take(writer.inner_mut()).into())
@@ -161,7 +183,7 @@ impl<C: Cell> Encoder<C> {
     pub fn finish(self) -> Result<Bytes, Refusal> {
         match self.output {
             Output::Csv(text) => Ok(text.into()),
-            Output::Parquet { mut writer, cells } => {
+            Output::Parquet { mut writer, cells, .. } => {
                 if !cells.is_empty() {
                     write_row_group(&mut writer, &self.columns, &cells)?;
                 }
@@ -180,7 +202,7 @@ pub fn text_bytes(columns: &[Column], cells: &[i128]) -> usize {
         _ if cell == NULL => "null".len(),
         Form::Boolean => "false".len(),
         Form::Fraction => FLOAT_BYTES_MAX,
-        Form::Name(names) => names[cell as usize].bytes().map(escaped_bytes).sum::<usize>() + 2,
+        form @ (Form::Name(_) | Form::Text(_)) => form.text(cell).bytes().map(escaped_bytes).sum::<usize>() + 2,
         _ => cell.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1 + usize::from(cell < 0),
     };
     let names: usize = columns.iter().map(|column| 2 * column.name.len() + 3).sum();
@@ -227,7 +249,7 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
             }
             Form::Over(divisor) => text.extend(format!("{:e}", cell.into() as f64 / divisor).as_bytes()),
             Form::Fraction => text.extend(format!("{:?}", as_float(cell.into())).as_bytes()),
-            Form::Name(names) => match &names[cell.into() as usize] {
+            form @ (Form::Name(_) | Form::Text(_)) => match &*form.text(cell.into()) {
                 name if name.is_empty() || name.contains([',', '"', '\r', '\n']) => {
                     text.extend(format!("\"{}\"", name.replace('"', "\"\"")).as_bytes());
                 }
@@ -256,7 +278,7 @@ fn parquet_writer<C: Cell>(columns: &[Column]) -> Result<SerializedFileWriter<Ve
                 .with_precision(digits)
                 .with_scale(0),
             Form::Over(_) | Form::Fraction => primitive(PhysicalType::DOUBLE, None),
-            Form::Name(_) => primitive(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            Form::Name(_) | Form::Text(_) => primitive(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
             Form::Bytes => primitive(PhysicalType::BYTE_ARRAY, None),
         };
         field.build().map(Arc::new)
@@ -303,8 +325,8 @@ fn write_row_group<C: Cell>(
                 let values: Vec<_> = rows(columns, cells).map(|row| byte_array(&row[index..])).collect();
                 sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
-            Form::Name(names) => {
-                let values: Vec<_> = values.map(|cell| ByteArray::from(&*names[cell as usize])).collect();
+            form @ (Form::Name(_) | Form::Text(_)) => {
+                let values: Vec<_> = values.map(|cell| ByteArray::from(&*form.text(cell))).collect();
                 sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::Subscription;
 use tidewater_cluster::control::Control;
-use tidewater_frontend::{ReadError, ensure_on};
+use tidewater_frontend::{DefaultProgram, ReadError, ensure_on};
 use tidewater_inquiry::{Alert, InquiryError, Profile, Scorers};
 use tidewater_model::VertexId;
 use tidewater_programs::{Meaning, Row, Schema};
@@ -70,8 +70,9 @@ impl Watch {
         named: Option<&str>,
         layout: &Layout,
         control: &Control,
+        programs: &DefaultProgram,
     ) -> Result<Self, Refusal> {
-        let rule = plan_rule(condition, &Catalog::for_rules(control, layout)).await?;
+        let rule = plan_rule(condition, &Catalog::for_rules(control, layout, programs)).await?;
         let read = &layout.schemas[rule.program].name;
         if let Some(named) = named.filter(|&named| named != read) {
             return Err(Refusal::malformed(format!("this rule reads {read}; write its columns as {named}_COLUMN")));

@@ -134,7 +134,8 @@ pub async fn alerts(
     let watch = match interest {
         Interest::Threshold(subscription) => Watch::new(&subscription, &newest.layout, &scorers, reader.control())?,
         Interest::Rule { condition } => {
-            Watch::of_rule(&condition, watched.program.as_deref(), &newest.layout, reader.control()).await?
+            let (named, programs) = (watched.program.as_deref(), cluster.default_program());
+            Watch::of_rule(&condition, named, &newest.layout, reader.control(), programs).await?
         }
     };
     let program = [(PROGRAM_HEADER, watch.program().to_owned())];

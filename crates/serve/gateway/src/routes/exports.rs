@@ -14,10 +14,9 @@ use tidewater_api::{
 };
 use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
-use tidewater_model::{Activity, ActivityTotals, Window};
+use tidewater_model::{Activity, ActivityTotals, Mark, Window};
 use tidewater_programs::Meaning;
-use tidewater_query::Plan;
-use tidewater_records::Numbering;
+use tidewater_query::{Naming, Plan};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
@@ -34,9 +33,6 @@ use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::stamped;
-
-/// So many notes of marks take under a megabyte.
-const NOTES_AT_ONCE: usize = 1_024;
 
 /// Export a table
 ///
@@ -96,8 +92,9 @@ async fn is_complete(pin: &Pin, table: Export, program: Option<&str>, account: &
         }
         _ => return Ok(true),
     };
-    let plan = Plan::of(&sql, pin, Numbering::default()).await?;
-    Ok(tidewater_query::is_complete(&plan, pin, &super::query::memory(account)).await?)
+    let memory = super::query::memory(account);
+    let plan = Plan::of(&sql, pin, &Naming::default(), &memory).await?;
+    Ok(tidewater_query::is_complete(&plan, pin, &memory).await?)
 }
 
 /// No table of SQL has the seconds unless a program counts them.
@@ -174,19 +171,11 @@ fn cells(
 
 /// A mark that has no note has the checksum 0.
 fn marks_with_notes(pin: &Pin, is_cleared: bool) -> Pages<u64> {
-    let (pages, pin) = (pin.marked(is_cleared), pin.clone());
-    let with_notes = move |page: Vec<u64>| {
-        let pin = pin.clone();
-        async move {
-            let mut cells = Vec::new();
-            for ids in page.chunks(NOTES_AT_ONCE) {
-                let marks = pin.marks(ids).await?.into_iter();
-                cells.extend(marks.flat_map(|(id, _, note)| [id, note.map_or(0, |note| note.checksum())]));
-            }
-            Ok(cells)
+    flatten(pin.noted_marks(), move |cells, (id, mark, note)| {
+        if (mark == Mark::Cleared) == is_cleared {
+            cells.extend([id, note.map_or(0, |note| note.checksum())]);
         }
-    };
-    pages.and_then(with_notes).boxed()
+    })
 }
 
 fn activities(pin: &Pin, format: ExportFormat, is_marked: bool) -> (Vec<Column>, Pages<u64>) {

@@ -14,8 +14,7 @@ use tidewater_api::{
 };
 use tidewater_frontend::Pin;
 use tidewater_protocol::results::Stamp;
-use tidewater_query::{Answer, Memory, Plan, Type, Value};
-use tidewater_records::Numbering;
+use tidewater_query::{Answer, Memory, Naming, Plan, Type, Value};
 
 use crate::budget::Account;
 use crate::http::streaming::ensure_framed;
@@ -45,7 +44,7 @@ const ENCODED_ROWS: usize = 1024;
 pub async fn query(
     State(pins): State<Arc<Pins>>,
     State(security): State<Arc<Security>>,
-    State(numbering): State<Arc<Numbering>>,
+    State(naming): State<Arc<Naming>>,
     Extension(caller): Extension<Caller>,
     Query(options): Query<QueryOptions>,
     moment: Moment,
@@ -70,7 +69,7 @@ pub async fn query(
             // The line is synced while the workers scan, and no answer or refusal leaves without it.
             let (audited, answer) = futures::join!(
                 audit(shared.pin().stamp().superstep),
-                answer(shared.pin(), &sql, *numbering, format, memory(&caller.account))
+                answer(shared.pin(), &sql, &naming, format, memory(&caller.account))
             );
             audited.and(answer)
         };
@@ -80,15 +79,18 @@ pub async fn query(
     let download = Download::admit(pins, Arc::clone(&caller.account), moment).await?;
     let pin = download.pin().clone();
     audit(pin.stamp().superstep).await?;
-    let plan = Plan::of(&sql, &pin, *numbering).await?;
+    let mut rounding = None;
     let table = async {
-        let Answer { cells, is_complete } = tidewater_query::stream(&plan, &pin, memory(&caller.account)).await?;
+        let memory = memory(&caller.account);
+        let plan = Plan::of(&sql, &pin, &naming, &memory).await?;
+        rounding = resolution(&plan);
+        let Answer { cells, is_complete } = tidewater_query::stream(&plan, &pin, memory).await?;
         let width = plan.columns().len();
         let pages = cells.map_ok(move |page| if is_complete { page } else { marked(&page, width) });
         Ok(Table { columns: columns(&plan, is_complete), pages: pages.err_into().boxed(), is_complete })
     };
     let response = download.begin(format.unwrap_or_default(), table).await?;
-    Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], resolution(&plan), response).into_response())
+    Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], rounding, response).into_response())
 }
 
 pub(super) fn memory(account: &Arc<Account>) -> Memory {
@@ -100,11 +102,11 @@ pub(super) fn memory(account: &Arc<Account>) -> Memory {
 async fn answer(
     pin: &Pin,
     sql: &str,
-    numbering: Numbering,
+    naming: &Naming,
     format: Option<ExportFormat>,
     memory: Memory,
 ) -> Result<Response, Refusal> {
-    let plan = Plan::of(sql, pin, numbering).await?;
+    let plan = Plan::of(sql, pin, naming, &memory).await?;
     let Answer { cells, is_complete } = tidewater_query::answer(&plan, pin, &memory).await?;
     let (width, columns) = (plan.columns().len(), columns(&plan, is_complete || format.is_none()));
     let (body_bytes, mut charge) = (text_bytes(&columns[..width], &cells), memory.charge());
@@ -135,8 +137,8 @@ fn columns(plan: &Plan, is_complete: bool) -> Vec<Column> {
         Type::Unsigned | Type::Id => Form::Unsigned,
         Type::Integer => Form::Wide,
         Type::Fraction => Form::Fraction,
-        Type::Kind(names) => Form::Name(names.iter().map(|&name| name.into()).collect()),
-        Type::Text => Form::Name(Arc::clone(plan.texts())),
+        Type::Kind(names) => Form::Name(names),
+        Type::Text => Form::Text(Arc::clone(plan.texts())),
     };
     let columns = plan.columns().iter().map(|column| Column { name: column.name.clone(), form: form(column.shown_as) });
     columns.chain((!is_complete).then(|| Column::count(COMPLETE_COLUMN))).collect()

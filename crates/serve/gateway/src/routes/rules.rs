@@ -17,16 +17,15 @@ use tidewater_inquiry::Profile;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Mark, VertexId};
 use tidewater_protocol::control::{RULES_MAX, StoredRule, StoredRules};
-use tidewater_protocol::results::{self, Layout};
-use tidewater_query::{Catalog, Memory, Plan, QueryError, SQL_BYTES_MAX, plan_condition, plan_rule};
-use tidewater_records::Numbering;
+use tidewater_protocol::results;
+use tidewater_query::{Catalog, Memory, Naming, Plan, QueryError, SQL_BYTES_MAX, plan_condition, plan_rule};
 
 use super::query::memory;
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::cluster::orders::{in_time, order_in_time};
+use crate::cluster::orders::order_in_time;
 use crate::http::Upload;
-use crate::limits::{FEED_COST, ORDER_LIMIT, QUERY_BODY, RULE_BYTES_MAX};
+use crate::limits::{FEED_COST, QUERY_BODY, RULE_BYTES_MAX};
 use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
 use crate::reads::watch::Watch;
 use crate::refusal::Refusal;
@@ -46,10 +45,9 @@ pub async fn list(
     State(cluster): State<Arc<Cluster>>,
     Extension(account): Extension<Arc<Account>>,
 ) -> Result<Json<Rules>, Refusal> {
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
     account.scans.admit(FEED_COST).await;
-    in_time(control.catch_up()).await?;
-    let (catalog, mut rules) = (Catalog::for_rules(control, &*layout(&cluster).await?), Vec::new());
+    let control = cluster.own_control().await?;
+    let (catalog, mut rules) = (newest_catalog(&cluster, control).await?, Vec::new());
     for (name, StoredRule { when, until }) in control.read(|state| state.rules().clone()) {
         let conditions = Conditions { when, until };
         let fault = plan_rule(&conditions.opening(), &catalog).await.err().map(|fault| fault.to_string());
@@ -76,7 +74,7 @@ pub async fn create(
     check_name(&name)?;
     let conditions = Conditions { when, until };
     caller.account.scans.admit(FEED_COST).await;
-    let catalog = Catalog::for_rules(&control, &*layout(&cluster).await?);
+    let catalog = newest_catalog(&cluster, &control).await?;
     plan(&conditions, &catalog).await?;
     let (when, until) = (conditions.when.clone(), conditions.until.clone());
     let action = Action::CreateRule { rule: &name, when: &when, until: until.as_deref() };
@@ -123,6 +121,7 @@ pub async fn remove(
     responses((status = OK, description = "How each stands", body = Stamped<Standings<tidewater_api::Profile>>)),
 )]
 pub async fn check(
+    State(cluster): State<Arc<Cluster>>,
     State(pins): State<Arc<Pins>>,
     Extension(account): Extension<Arc<Account>>,
     moment: Moment,
@@ -134,7 +133,9 @@ pub async fn check(
         return Err(Refusal::malformed(format!("at most {CHECKED_IDS_MAX} numbers can be checked at once")));
     }
     let answer = async |shared: Arc<SharedPin>| {
-        Ok(stamped(shared.pin().stamp(), standings(shared.pin(), &rule, &ids, memory(&account)).await?))
+        let pin = shared.pin();
+        let catalog = Catalog::for_rules(pin.control(), pin.layout(), cluster.default_program());
+        Ok(stamped(pin.stamp(), standings(pin, &catalog, &rule, &ids, memory(&account)).await?))
     };
     pins.inquire(&account, moment, answer).await
 }
@@ -161,12 +162,12 @@ async fn plan(conditions: &Conditions, catalog: &Catalog) -> Result<Planned, Ref
 
 async fn standings(
     pin: &Pin,
+    catalog: &Catalog,
     rule: &Conditions,
     ids: &[VertexId],
     memory: Memory,
 ) -> Result<Standings<Profile>, Refusal> {
-    let catalog = Catalog::for_rules(pin.control(), pin.layout());
-    let Planned { opening, when, until } = plan(rule, &catalog).await?;
+    let Planned { opening, when, until } = plan(rule, catalog).await?;
     let (program, has_converged) = (opening.program, opening.programs().all(|it| pin.stamp().has_converged(it)));
     let watch = Watch::of_planned(opening, pin.layout(), pin.control());
     let marks = BTreeMap::from_iter(pin.marks(ids).await?.into_iter().map(|(id, mark, _)| (id, mark)));
@@ -195,8 +196,8 @@ async fn calls_made(pin: &Pin, ids: &[VertexId], memory: &Memory) -> Result<BTre
             "SELECT src, max(time_max), max(time_min), min(first_time_min), sum(weight) FROM edges WHERE src IN ({ids}) \
              GROUP BY src"
         );
-        let cells =
-            tidewater_query::answer(&Plan::of(&sql, pin, Numbering::default()).await?, pin, memory).await?.cells;
+        let plan = Plan::of(&sql, pin, &Naming::default(), memory).await?;
+        let cells = tidewater_query::answer(&plan, pin, memory).await?.cells;
         for &[id, latest_max, last, first, calls] in cells.as_chunks().0 {
             let checksum = mix_all([last, first, calls].map(|it| it as u64)) as u32;
             made.insert(id as VertexId, CallsMade { latest_max: latest_max as u32, checksum });
@@ -205,8 +206,9 @@ async fn calls_made(pin: &Pin, ids: &[VertexId], memory: &Memory) -> Result<BTre
     Ok(made)
 }
 
-async fn layout(cluster: &Cluster) -> Result<Arc<Layout>, Refusal> {
-    Ok(Arc::clone(&cluster.read(Wanted::LATEST, |reader, wanted| reader.summary(wanted)).await?.layout))
+async fn newest_catalog(cluster: &Cluster, control: &Control) -> Result<Catalog, Refusal> {
+    let newest = cluster.read(Wanted::LATEST, |reader, wanted| reader.summary(wanted)).await?;
+    Ok(Catalog::for_rules(control, &newest.layout, cluster.default_program()))
 }
 
 /// A name goes into alerts' ids, and into the names of groups and files.

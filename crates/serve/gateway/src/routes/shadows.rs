@@ -38,9 +38,7 @@ const DIGEST_DIGITS: usize = 12;
     responses((status = OK, description = "How things stand", body = Serving)),
 )]
 pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
-    in_time(control.catch_up()).await?;
-    Ok(Json(control.read(describe)))
+    Ok(Json(cluster.own_control().await?.read(describe)))
 }
 
 /// Make a replica a shadow

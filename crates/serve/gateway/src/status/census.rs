@@ -14,7 +14,7 @@ use tidewater_api::Wanted;
 use tidewater_inquiry::Scorers;
 use tidewater_model::VertexId;
 use tidewater_protocol::results::Selection;
-use tidewater_query::{Memory, Plan};
+use tidewater_query::{Memory, Naming, Plan};
 use tidewater_records::Numbering;
 use tokio::time::sleep;
 
@@ -92,9 +92,10 @@ async fn count(cluster: &Cluster, scorers: &Scorers, numbering: Numbering) -> Re
     let (Some(order_by), Some(mark)) = (schema.column(names.score), schema.column(names.mark)) else { return Ok(None) };
     let [score, flag] = [names.score, names.mark].map(|column| format!("{}_{column}", names.program));
     let sql = format!("SELECT {score}, count(*) FROM subscribers WHERE NOT {flag} GROUP BY {score}");
-    let plan = Plan::of(&sql, &pin, numbering).await?;
+    let memory = Memory::new(async {});
+    let plan = Plan::of(&sql, &pin, &Naming { numbering, ..Naming::default() }, &memory).await?;
     let mut bands = [0; BANDS];
-    for row in tidewater_query::answer(&plan, &pin, &Memory::new(async {})).await?.cells.chunks(2) {
+    for row in tidewater_query::answer(&plan, &pin, &memory).await?.cells.chunks(2) {
         bands[(row[0] * BANDS as i128 / i128::from(names.score_max.max(1))).min(BANDS as i128 - 1) as usize] +=
             row[1] as u64;
     }

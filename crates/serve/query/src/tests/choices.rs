@@ -4,12 +4,12 @@ use super::*;
 use crate::{NULL, Type, as_float};
 
 /// What an expression shows for calls in which every column is 0, 1 and so on, or over all of them.
-fn shown(expression: &str, values: &[Value]) -> String {
+pub(super) fn shown(expression: &str, values: &[Value]) -> String {
     let plan = plan(&format!("SELECT {expression} FROM calls"), &catalog()).unwrap();
     let show = |cell| match plan.columns()[0].shown_as {
         _ if cell == NULL => "null".into(),
         Type::Fraction => format!("{:?}", as_float(cell)),
-        Type::Text => plan.texts()[cell as usize].clone(),
+        Type::Text => plan.texts().text(cell).into_owned(),
         _ => cell.to_string(),
     };
     Vec::from_iter(run(&plan, values).into_iter().map(show)).join(" ")

@@ -7,8 +7,7 @@ use fastrand::Rng;
 
 use super::nestings::NESTINGS;
 use super::*;
-use crate::plan::Planner;
-use crate::syntax::{on_large_stack, parse_query};
+use crate::syntax::on_large_stack;
 
 /// Both limits are for each byte of a statement, so that nothing may grow faster than its length.
 const ALLOCATIONS_MAX: u64 = 100;
@@ -107,7 +106,7 @@ fn the_work_and_memory_of_planning_grow_only_with_a_statements_length() {
             let cost = measure(|| {
                 is_planned = match is_rule {
                     true => crate::rule::plan(&sql, &catalog).is_ok(),
-                    false => parse_query(&sql).and_then(|query| Planner::new(&catalog, &sql).statement(&query)).is_ok(),
+                    false => Plan::on_this_thread(&sql, &catalog).is_ok(),
                 };
             });
             (sql, cost, is_planned)
@@ -119,4 +118,20 @@ fn the_work_and_memory_of_planning_grow_only_with_a_statements_length() {
     }
     println!("{planned} planned; the most allocations a byte, bytes a byte, and bytes: {worst:?}");
     assert!(planned > seeds / 10, "only {planned} got as far as a plan");
+}
+
+/// Each `CASE` with an operand plans that twice, and each `substr` of a text needs another pass.
+#[test]
+fn all_the_passes_over_a_statement_together_cost_no_more_than_its_budget_of_terms() {
+    let allocations = |innermost: &str| {
+        let condition =
+            format!("{}{innermost}{}", "CASE ".repeat(20), " WHEN true THEN true WHEN false THEN false END".repeat(20));
+        let sql = format!("SELECT id FROM subscribers WHERE {condition}");
+        futures::executor::block_on(on_large_stack(move || {
+            measure(|| assert!(Plan::on_this_thread(&sql, &catalog()).is_err())).count_total
+        }))
+    };
+    let [one_pass, four_passes] =
+        ["123456", "'abcdef'"].map(|it| allocations(&format!("substr(substr(substr({it}, 2), 2), 2) LIKE '%'")));
+    assert!(four_passes < 2 * one_pass, "{four_passes} allocations, and {one_pass} in one pass");
 }

@@ -20,7 +20,9 @@ fn with_counters() -> Catalog {
     let recent = Counting(RecentActivity { prefixes: Default::default() });
     let schemas = [Counting(WindowActivity).schema(), recent.schema()];
     Catalog {
-        programs: schemas.map(|schema| Program { schema, state: Ok(()), has_converged: true }).into(),
+        programs: schemas
+            .map(|schema| Program { schema, state: Ok(()), columns_when_on: None, has_converged: true })
+            .into(),
         ..catalog()
     }
 }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use tidewater_frontend::{Frontend, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source};
-use tidewater_records::Numbering;
 
 use crate::memory::LARGE_BYTES_MAX;
-use crate::{Memory, Plan, answer};
+use crate::{Memory, Naming, Plan, answer};
 
 #[test]
 fn edges_are_read_in_full_if_the_list_of_a_callees_callers_does_not_fit_in_memory() {
@@ -18,9 +17,9 @@ fn edges_are_read_in_full_if_the_list_of_a_callees_callers_does_not_fit_in_memor
     let min_cutoff = cluster.block_on(cluster.host().updates.append(record.encode())).unwrap();
     let cells = cluster.block_on(async {
         let pin = reader.pin(Wanted { min_superstep: 0, min_cutoff, wait: Duration::from_secs(10) }).await?;
-        let plan = Plan::of("SELECT count(*), max(time) FROM edges WHERE dst = 1", &pin, Numbering::default()).await?;
+        let (sql, memory) = ("SELECT count(*), max(time) FROM edges WHERE dst = 1", Memory::new(async {}));
+        let plan = Plan::of(sql, &pin, &Naming::default(), &memory).await?;
         // The sets of the queries around a subquery take their memory so.
-        let memory = Memory::new(async {});
         let mut held = memory.charge();
         held.set(LARGE_BYTES_MAX - (16 << 10)).await?;
         answer(&plan, &pin, &memory).await

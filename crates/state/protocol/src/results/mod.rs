@@ -14,7 +14,7 @@ pub use self::crossings::{
 };
 pub use self::digests::Digests;
 pub use self::pins::{
-    Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
+    Contact, Contacts, Cursor, NotedMark, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
 };
 pub use self::scans::{ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
 pub use self::scores::{BucketScores, BucketSet, PackedScore, Score, ScoreChanges, ScoreColumn, Tally};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Slot;
-use tidewater_model::{ActivityTotals, Edge, Rank, Time, VertexId, Weights};
+use tidewater_model::{ActivityTotals, Edge, Mark, MarkNote, Rank, Time, VertexId, Weights};
 use tidewater_programs::Row;
 
 use super::answer::VertexResult;
@@ -29,6 +29,9 @@ pub struct Cursor(pub Slot, pub usize);
 
 /// Some items, and where the next ones start.
 pub type Page<T> = (Vec<T>, Option<Cursor>);
+
+/// A number, its mark, and the note of that if it has one.
+pub type NotedMark = (VertexId, Mark, Option<MarkNote>);
 
 requests! {
     /// A question to one worker about a pinned superstep. Each response is `None` if the pin is gone.
@@ -57,7 +60,7 @@ requests! {
         /// Those of the numbers that it holds as cleared, be they vertices or not.
         Cleared { ids: Vec<VertexId> } -> Option<Vec<VertexId>>;
         /// The marks that it holds of some numbers, be they vertices or not, each with its note.
-        Marks { ids: Vec<VertexId> } -> Option<Vec<(VertexId, tidewater_model::Mark, Option<tidewater_model::MarkNote>)>>;
+        Marks { ids: Vec<VertexId> } -> Option<Vec<NotedMark>>;
         /// A page of a query's scan.
         Scan { scan: crate::results::Scan, cursor: Cursor } -> Option<crate::results::ScanPage>;
         /// The vertices that it holds and that have an activity.
@@ -68,6 +71,8 @@ requests! {
         PackedActivities { cursor: Cursor } -> Option<Page<(VertexId, Vec<u8>)>>;
         /// The users of each of some handsets whose home it is.
         HandsetUsers { handsets: Vec<u64> } -> Option<Vec<Vec<VertexId>>>;
+        /// All the marks that it holds.
+        NotedMarks { cursor: Cursor } -> Option<Page<NotedMark>>;
     }
 }
 

@@ -75,5 +75,7 @@ async fn a_gateway_with_a_copy_of_the_logs_gives_neither_a_backup_nor_their_end(
 
     let _stale = cluster.stale_gateway().await;
     cluster.await_refusal_of_backups(1, "give another gateway");
-    assert_eq!(cluster.request(1, "/v1/log/end", None).await.0, 503);
+    for path in ["/v1/log/end", "/v1/rules", "/v1/admin/shadow"] {
+        assert_eq!(cluster.request(1, path, None).await.0, 503, "{path}");
+    }
 }
