@@ -186,6 +186,8 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots | |
 | [sql-doubts](sql-doubts.md) | SQL on rounded times, dropped calls and caps: bounds, probes, and exact fractions | Partly superseded by [sql-tried](sql-tried.md) |
 | [sql-tried](sql-tried.md) | A second trial of that: orders, overflow, spans in aggregates, calls without fields, and rules at a cap | |
+| [text-and-duckdb](text-and-duckdb.md) | Texts as values, the table of marks, copying a superstep into DuckDB, and twenty analysts' questions | |
+| [wheel](wheel.md) | One file that installs the program and the client, and a notebook's own cluster | |
 | [console](console.md) | Drawing a ring of 500, whose rules read a phone number, reasons for flags, evidence, and files that we did not design for | |
 | [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names | |
 

@@ -16,6 +16,7 @@ mod python;
 mod rust_tests;
 mod schedule;
 mod scratch;
+mod wheel;
 
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
@@ -48,6 +49,12 @@ enum Task {
     Console,
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
     Python,
+    /// Build a wheel of the Python client that has the binary too, in target/wheels
+    Wheel {
+        /// Pack this binary, and not a release build
+        #[arg(long, value_name = "FILE", value_parser = absolute)]
+        binary: Option<PathBuf>,
+    },
     /// Run the scripts that show the known issues, each of which is expected to fail
     OpenBugs {
         /// Also run those that take minutes, judge by time, or need root
@@ -93,6 +100,7 @@ fn run() -> Result<()> {
         Task::Reference => rust_tests::write_reference(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
+        Task::Wheel { binary } => wheel::release(&shell, binary),
         Task::OpenBugs { all } => open_bugs::run(&shell, all),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),

@@ -1,5 +1,6 @@
 """A client for Tidewater that retries safely, fails over between gateways and never reads backwards."""
 
+from ._local import LocalCluster, local
 from .alerts import Alert, Alerts, ColumnEvent, Delayed, Event, Gap, Progress
 from .answers import (
     Community,
@@ -77,6 +78,7 @@ __all__ = [
     "IncompleteWarning",
     "Insert",
     "LateWarning",
+    "LocalCluster",
     "Mark",
     "Marked",
     "Member",
@@ -115,4 +117,5 @@ __all__ = [
     "Written",
     "WrongClock",
     "Zone",
+    "local",
 ]

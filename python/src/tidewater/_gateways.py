@@ -4,8 +4,9 @@ import copy
 import random
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from typing import TypeVar
 from urllib.parse import urlencode
 
 import msgspec
@@ -25,9 +26,11 @@ PAUSE_MAX_SECONDS = 1.0
 IDLE_CONNECTIONS_MAX = 16
 CLUSTER_HEADER = "Tidewater-Cluster"
 # The requests that need a pin.
-INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|review|export/|rings/|subscribers/id:\d+/)")
+INQUIRIES = re.compile(r"/v1/(query|pins|lookup|suspects|review|export/|rings/|subscribers/id:\d+/)")
 
 Query = Mapping[str, int | str | None]
+_T = TypeVar("_T")
+_R = TypeVar("_R")
 
 
 class _Problem(msgspec.Struct):
@@ -63,6 +66,30 @@ class Gateways:
         other._headers = {name: value for name, value in self._headers.items() if name != CLUSTER_HEADER}
         return other
 
+    def at_one(self, choose: Callable[[], _T], work: Callable[["Gateways", _T], _R]) -> _R:
+        """Does work that needs one gateway throughout, as a pin does, at the one that has just answered `choose`.
+
+        If that gateway fails or the pin is lost, all begins again, for `patience` seconds from the first failure.
+        """
+        deadline, pause = None, PAUSE_MIN_SECONDS
+        while True:
+            chosen, one = choose(), copy.copy(self)
+            one._urls, one._current, one._patience = [self._urls[self._current]], 0, 0
+            try:
+                return work(one, chosen)
+            except TidewaterError as error:
+                deadline = deadline or time.monotonic() + self._patience
+                is_pin_lost = isinstance(error, Refused) and error.status == 410
+                if not (is_pin_lost or error._is_passing()) or time.monotonic() >= deadline:
+                    raise
+            self._current = (self._current + 1) % len(self._urls)
+            time.sleep(pause)
+            pause = min(2 * pause, PAUSE_MAX_SECONDS)
+
+    def delete(self, path: str) -> None:
+        """Makes one attempt, at the present gateway."""
+        self._attempt(self._urls[self._current], path, None, "", False, "DELETE")
+
     def request(
         self,
         path: str,
@@ -86,7 +113,7 @@ class Gateways:
                 attempt = partial(self._attempt, url, target, body, media_type, streamed)
                 return unless_frozen(attempt, self._pool.get(), url, others, OVERDUE_SECONDS * attempts)
             except TidewaterError as error:
-                is_passing = isinstance(error, Unreachable) or (isinstance(error, Refused) and error.is_temporary)
+                is_passing = error._is_passing()
                 # Only a gateway's own refusal shows that nothing was done, and only if no attempt went before it.
                 # A 401 may come from a revocation that found the request on its way.
                 is_unsure = isinstance(error, Refused) and (error.status >= 500 or error.status == 401)
@@ -101,12 +128,12 @@ class Gateways:
             pause = min(2 * pause, PAUSE_MAX_SECONDS)
 
     def _attempt(
-        self, url: str, target: str, body: bytes | None, media_type: str, streamed: bool
+        self, url: str, target: str, body: bytes | None, media_type: str, streamed: bool, method: str | None = None
     ) -> urllib3.BaseHTTPResponse:
         work = INQUIRY_LIMIT_SECONDS if INQUIRIES.match(target) else 0.0
         try:
             response = self._pool.get().request(
-                "GET" if body is None else "POST",
+                method or ("GET" if body is None else "POST"),
                 url + target,
                 body=body,
                 headers=self._headers if body is None else {**self._headers, "Content-Type": media_type},
@@ -116,7 +143,8 @@ class Gateways:
                 preload_content=not streamed,
             )
             self._keep_to_one_cluster(response.headers.get(CLUSTER_HEADER))
-            if response.status == 200 or (response.status == 404 and "Tidewater-Superstep" in response.headers):
+            is_absence = response.status == 404 and "Tidewater-Superstep" in response.headers
+            if response.status == (204 if method == "DELETE" else 200) or is_absence:
                 return response
             problem = msgspec.json.decode(response.data, type=_Problem)
         except urllib3.exceptions.HTTPError as error:

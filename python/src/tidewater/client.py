@@ -42,6 +42,7 @@ from .updates import Clear, Flag, Insert, MarkState, OnlyIf, Unflag, Update, _as
 if TYPE_CHECKING:
     import pandas as pd
     import pyarrow as pa
+    from duckdb import DuckDBPyConnection
 
 BATCH_UPDATES_MAX = 10_000
 
@@ -91,12 +92,16 @@ class Client:
         patience: float = 60.0,
     ) -> None:
         urls = os.environ.get("TIDEWATER_URL", "http://127.0.0.1:7400") if urls is None else urls
-        self._gateways = Gateways(
+        gateways = Gateways(
             urls.split(",") if isinstance(urls, str) else urls,
             token or os.environ.get("TIDEWATER_TOKEN"),
             os.fspath(ca) if ca else os.environ.get("TIDEWATER_CA"),
             patience,
         )
+        self._connect(gateways)
+
+    def _connect(self, gateways: Gateways) -> None:
+        self._gateways = gateways
         self._lock = PerProcess(threading.Lock)
         self._floor = Stamp(superstep=0, cutoff=0)
         self.rules = Rules(self._gateways, self.query)
@@ -286,6 +291,32 @@ class Client:
             why = "a cap has left something out, or calls came without fields"
             warnings.warn(f"the answer may not be complete: {why}", IncompleteWarning, 2)
         return answer
+
+    def duckdb(self, *tables: str, **conditions: str) -> DuckDBPyConnection:
+        """Copies tables of one superstep into a new DuckDB in this process, for joins and window functions.
+
+        `tables` names those to copy, by default all: subscribers, edges, calls, links and marks. A keyword copies only
+        the rows of a table that meet a condition in the cluster's SQL, as in `edges="src = 447400123456"`.
+
+        The calls are copied as `recent_calls`. The view `calls` fails if the cluster has dropped any that meet their
+        condition. Edges and links have only the bounds of their times, such as `time_min` and `time_max`.
+        It warns if a cap may have cut a table short.
+        """
+        try:
+            from . import _duckdb
+        except ModuleNotFoundError as error:
+            error.add_note("`pip install duckdb` provides it")
+            raise
+
+        wanted = dict.fromkeys(tables or _duckdb.TABLES, "true") | conditions
+        if unknown := wanted.keys() - _duckdb.TABLES:
+            raise ValueError(f"there is no table {min(unknown)}; there are {', '.join(_duckdb.TABLES)}")
+        copy = self._gateways.at_one(self.status, lambda gateway, status: _duckdb.Copy(gateway, status, wanted))
+        self._raise_floor(copy.stamp.superstep, copy.stamp.cutoff)
+        if copy.incomplete:
+            why = "a cap has left something out, or calls came without fields"
+            warnings.warn(f"{' and '.join(copy.incomplete)} may not be complete: {why}", IncompleteWarning, 2)
+        return copy.connection
 
     def number(self, text: str, *, region: str | None = None) -> int:
         """The id of a number as a person wrote it. A national one is read in `region`, by default the gateway's."""

@@ -22,6 +22,9 @@ class TidewaterError(Exception):
     def _reason(self) -> str:
         return super().__str__()
 
+    def _is_passing(self) -> bool:
+        return isinstance(self, Unreachable) or (isinstance(self, Refused) and self.is_temporary)
+
     def _place(self, saved: int, sent: int, count: int) -> None:
         """Makes the failure of one batch, of `sent` updates, that of a whole write of `count`."""
         self.saved, self.in_doubt = saved, sent if self._may_be_done else 0

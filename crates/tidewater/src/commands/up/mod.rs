@@ -40,7 +40,7 @@ use self::nodes::{Addresses, Planner};
 use self::rebuilt::Rebuilds;
 use super::coordinator::FAILURE_TIMEOUT;
 use tidewater_node as node;
-use tidewater_process::supervisor::{RunningNodes, Supervisor, stop_requested};
+use tidewater_process::supervisor::{RunningNodes, Supervisor, stdin_closed, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
 const STORE_FOLDER: &str = "data/store";
@@ -99,6 +99,9 @@ pub struct Arguments {
     /// A TOML file with further settings for the nodes, such as certificates and tokens
     #[arg(long, env = "TIDEWATER_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Stop when standard input ends, so that a notebook's cluster does not outlive it
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
     #[command(flatten)]
     engine: settings::Engine,
 }
@@ -131,7 +134,13 @@ fn former_log(text: &str) -> Result<String, &'static str> {
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
-    let mut stop = std::pin::pin!(stop_requested()?);
+    let (signalled, stops_with_stdin) = (stop_requested()?, arguments.stop_with_stdin);
+    let mut stop = std::pin::pin!(async move {
+        tokio::select! {
+            () = signalled => {}
+            () = stdin_closed(), if stops_with_stdin => {}
+        }
+    });
     let mut given = Settings { engine: arguments.engine.clone(), ..security::from_environment()? };
     given.cluster.store = arguments.store.clone();
     given.worker.memory_limit = arguments.memory_limit.clone();

@@ -45,6 +45,14 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Completes when standard input ends. A pipe does when the last process that holds its other end has gone.
+pub async fn stdin_closed() {
+    let (sender, closed) = tokio::sync::oneshot::channel();
+    // On one of the runtime's threads, the read would keep this process from ending for any other reason.
+    std::thread::spawn(move || sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    drop(closed.await);
+}
+
 /// Starts a child that cannot outlive the calling thread.
 pub fn spawn(command: Command) -> io::Result<Child> {
     let mut command = tokio::process::Command::from(command);
