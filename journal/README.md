@@ -167,6 +167,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore | |
 | [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows | |
 | [feeds-judged-like-files](feeds-judged-like-files.md) | How a feed finds a misspelt field or a wrong unit before it applies a call, and several calls in one record | |
+| [topics-as-they-are](topics-as-they-are.md) | Avro and Protobuf by way of JSON, a condition that cannot lose calls by a misspelling, and when dead letters stop a feed | |
 | [feeds-beside-others](feeds-beside-others.md) | A feed beside other clusters and sources | |
 | [feeds-on-trial](feeds-on-trial.md) | Old letters, short calls in milliseconds, advice about dates, and why a feed waits for an unfinished import | |
 | [changes-that-went-unnoticed](changes-that-went-unnoticed.md) | Renamed fields, changed units, rolling exports, other zones and cut seconds | |

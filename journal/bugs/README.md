@@ -27,6 +27,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed of alerts never got past an event that took over 15 seconds to arrive](alert-feed-stuck-on-a-long-event.md)
 - [Feeds of alerts were counted neither while they waited nor while they were unread](alert-feeds-escape-their-budgets.md)
 - [Alerts watched the fraud score while reads served the learned one](alerts-pass-over-the-learned-score.md)
+- [Alerts stayed open among idle replicas, and a restarted feed told a needless gap](alerts-stay-open-among-idle-replicas.md)
 - [After a restore, a feed of alerts sent nothing, and later went on with no gap](alerts-stop-after-a-restore.md)
 - [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [A rule that was changed under its name went on with no gap](changed-rule-goes-on-without-a-gap.md)
@@ -599,4 +600,3 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A stray quotation mark lost the rest of an acknowledged batch](stray-quote-loses-an-acknowledged-batch.md)
 - [A thawed gateway carried out an old handover, and undid a later one](thawed-gateway-undoes-a-handover.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
-- [Alerts stayed open among idle replicas, and a restarted feed told a needless gap](alerts-stay-open-among-idle-replicas.md)

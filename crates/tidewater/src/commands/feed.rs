@@ -11,8 +11,9 @@ use tidewater_command::call_fields::CallFields;
 use tidewater_command::connection::Connection;
 use tidewater_command::fatal::fatal;
 use tidewater_command::fields::Fields;
-use tidewater_feed::{CallFeed, Figures, Kafka, Mapping, Recovered};
+use tidewater_feed::{CallFeed, Figures, Kafka, Mapping, Recovered, Registry};
 use tidewater_model::Imported;
+use tidewater_records::{Condition, Decoder};
 use tidewater_storage::KafkaSpec;
 
 use tidewater_process::monitoring;
@@ -57,16 +58,45 @@ pub struct Calls {
     /// Show how the oldest and the latest records would be read, and exit. Nothing is changed, in Kafka or the cluster
     #[arg(long, conflicts_with = "recover")]
     dry_run: bool,
-    /// Date a record that has no `time` by Kafka's timestamp, even if another of its fields looks like a time
-    #[arg(long, conflicts_with = "time", help_heading = "Fields")]
-    kafka_time: bool,
     /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
     #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below", "count_again"])]
     recover: bool,
     #[command(flatten)]
+    reading: Reading,
+}
+
+/// How the records are read.
+#[derive(Debug, clap::Args)]
+struct Reading {
+    /// The schema registry of records in Avro or Protobuf. The URL may have a user and a password, or
+    /// TIDEWATER_REGISTRY_AUTHORIZATION gives the header Authorization
+    #[arg(long, value_name = "URL", conflicts_with = "csv", help_heading = "Fields")]
+    registry: Option<String>,
+    /// Only the rows that meet this condition are calls, as in "type = 'MOC'". The others are left out for good
+    #[arg(long = "where", value_name = "CONDITION", help_heading = "Fields")]
+    condition: Option<Condition>,
+    /// Each element of this array in a record is a call, whose members are named as in --dst FIELD.callee
+    #[arg(long, value_name = "FIELD", conflicts_with = "csv", help_heading = "Fields")]
+    each: Option<String>,
+    /// Date a record that has no `time` by Kafka's timestamp, even if another of its fields looks like a time
+    #[arg(long, conflicts_with = "time", help_heading = "Fields")]
+    kafka_time: bool,
+    #[command(flatten)]
     fields: Fields,
     #[command(flatten)]
     call_fields: CallFields,
+}
+
+impl Reading {
+    fn mapping(&self) -> Result<Mapping> {
+        let mut fields = self.fields.clone();
+        fields.of_call = self.call_fields.clone().into();
+        let decoder = self.each.iter().cloned().fold(fields.decoder()?, Decoder::for_each_in);
+        let decoder = self.condition.iter().cloned().try_fold(decoder, Decoder::only_where)?;
+        let authorization = std::env::var("TIDEWATER_REGISTRY_AUTHORIZATION").ok();
+        let registry = self.registry.as_ref().map(|url| Registry::new(url, authorization.as_deref())).transpose()?;
+        Ok(Mapping { decoder, trusts_timestamps: self.kafka_time, registry })
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -148,28 +178,25 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         anyway,
         same_calls,
         dry_run,
-        kafka_time,
         recover,
-        mut fields,
-        call_fields,
+        mut reading,
     } = calls;
     ensure!(
         !same_calls,
         "a feed no longer compares its calls with the rows of files, so it has no --same-calls. Give \
          --skip-imported-times to leave out its calls from each file's first row to its last"
     );
-    fields.of_call = call_fields.into();
     // Options that cannot work are refused without waiting for the cluster.
-    fields.decoder()?;
+    reading.mapping()?;
     let client = ends.connection.client()?;
     if dry_run {
-        return dry_run::run(&ends.kafka(), &ends.topic, fields, kafka_time, &client).await;
+        return dry_run::run(&ends.kafka(), &ends.topic, reading, &client).await;
     }
-    while let Err(error) = fields.region.default_to_clusters(&client).await {
+    while let Err(error) = reading.fields.region.default_to_clusters(&client).await {
         ensure!(error.downcast_ref().is_some_and(tidewater_client::Error::is_temporary), error);
         tracing::warn!("waiting for the cluster: {error}");
     }
-    let mapping = Mapping { decoder: fields.decoder()?, trusts_timestamps: kafka_time };
+    let mapping = reading.mapping()?;
     let imported = match (skip_imported_times, anyway) {
         (true, _) => Imported::Skip,
         (_, true) => Imported::Count,

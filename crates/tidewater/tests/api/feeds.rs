@@ -11,6 +11,7 @@ mod odd_records;
 mod remedies;
 mod rows;
 mod rules;
+mod selections;
 mod stale_brokers;
 mod stops;
 

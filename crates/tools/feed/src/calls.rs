@@ -13,6 +13,7 @@ use tidewater_client::Client;
 use tidewater_model::Imported;
 
 use crate::dates::warn_of_late_letters;
+use crate::dead_end::{LETTERS_MAX, ensure_some_call};
 use crate::dead_letters::Findings;
 use crate::follower::Follower;
 use crate::inserts::CallWriter;
@@ -129,7 +130,11 @@ impl CallFeed {
         };
         let mut recovery = self.recovery(client, scrutiny).await?;
         let letters = async {
-            self.report(try_letters(&mut recovery, findings).await?);
+            let tried = try_letters(&mut recovery, findings).await?;
+            if tried.unreadable >= LETTERS_MAX && tried.calls + tried.doubtful == 0 {
+                ensure_some_call(self).await?;
+            }
+            self.report(tried);
             loop {
                 let Recovered { ambiguous, undated, .. } = recovery.try_more().await?;
                 findings.note(ambiguous > 0, undated > 0);

@@ -112,6 +112,16 @@ impl<'a> Dates<'a> {
         advice(bounds, OutOfBounds::After, times.filter(|&time| u64::from(time) <= unix_time()).collect())
     }
 
+    /// Tells the calls that become dead letters for their dates, by the bounds that it last heard.
+    pub fn refusals(&self) -> impl Fn(Edge) -> bool + use<> {
+        let bounds = self.bounds;
+        move |call| {
+            bounds.is_some_and(|it| {
+                it.judge(call) == Err(OutOfBounds::After) || (call.time < PLAUSIBLE_TIME_MIN && is_old(it, call))
+            })
+        }
+    }
+
     /// They are fresh if any of these calls is old by them.
     async fn bounds_for(&mut self, entries: &[Entry]) -> Result<Option<Bounds>, Error> {
         let finds_old = |bounds| calls(entries).any(|call| is_old(bounds, call));

@@ -20,6 +20,7 @@ type ByPartition = Family<[(&'static str, i32); 1], Gauge<u64, AtomicU64>>;
 pub struct Figures {
     pub(crate) records: Counter,
     pub(crate) dead_letters: Counter,
+    pub(crate) filtered_rows: Counter,
     pub(crate) old_calls: Counter,
     pub(crate) imported_calls: Counter,
     pub(crate) alerts: Counter,
@@ -71,6 +72,11 @@ impl Figures {
             "feed_dead_letters",
             "Records that were set aside as dead letters",
             self.dead_letters.clone(),
+        );
+        registry.register(
+            "feed_filtered_rows",
+            "Rows left out since they do not meet --where",
+            self.filtered_rows.clone(),
         );
         registry.register("feed_old_calls", "Calls left out as older than the window", self.old_calls.clone());
         registry.register(

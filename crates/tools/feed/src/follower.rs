@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::beginning::begin;
 use crate::dates::{Dates, warn_of_late_letters};
+use crate::dead_end::DeadEnd;
 use crate::dead_letters::{DeadLetters, Findings};
 use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
@@ -63,6 +64,7 @@ pub(crate) struct Follower<'a> {
     ids: RecordIds<'a>,
     scrutiny: &'a Scrutiny<'a>,
     dates: Mutex<Dates<'a>>,
+    dead_end: RefCell<DeadEnd>,
     writer: CallWriter<'a>,
     /// How many old and imported calls the feed has said that it left out.
     reported: Cell<[u64; 2]>,
@@ -115,6 +117,7 @@ impl<'a> Follower<'a> {
             ids,
             scrutiny,
             dates: Mutex::new(Dates::new(client)),
+            dead_end: RefCell::default(),
             writer: CallWriter { client, imported: feed.imported },
             reported: Cell::default(),
             left_out: RefCell::default(),
@@ -191,6 +194,8 @@ impl<'a> Follower<'a> {
                 resumed = Some(self.resume().await?);
                 deadline = Instant::now();
             }
+            let is_refused = self.dates.lock().await.refusals();
+            self.dead_end.get_mut().check(self.feed, is_refused).await?;
         }
     }
 
@@ -254,7 +259,8 @@ impl<'a> Follower<'a> {
         while from < standing.read_below {
             let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
             let (mut entries, next) =
-                first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
+                first_calls(&probe, &self.topic, (&self.ids, &self.feed.mapping), (partition, &source), offsets)
+                    .await?;
             if entries.is_empty() || self.is_of_this_topic(&probe.servers())? {
                 self.scrutiny.admit(entries.iter().map(|it| &it.contents), &[(partition, from)].into()).await?;
                 self.dates.lock().await.leave_out_old(&mut entries).await?;
@@ -350,8 +356,8 @@ impl<'a> Follower<'a> {
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
         let (mut entries, mut places) = (Vec::new(), BTreeMap::new());
         let servers = BTreeSet::from_iter(served.iter().map(|it| it.broker));
-        let ids = &self.ids;
-        let read = |Served { record, .. }: &Served| ids.entry(record, &sources[&record.partition()]);
+        let (ids, schemas) = (&self.ids, self.feed.mapping.schemas_of(served.iter().map(|it| &it.record)).await?);
+        let read = |Served { record, .. }: &Served| ids.entry(record, &sources[&record.partition()], &schemas);
         let (read, is_of_this_topic) = block_in_place(|| map_beside(served, read, || self.is_of_this_topic(&servers)));
         for (Served { record, .. }, entry) in served.iter().zip(read) {
             let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
@@ -382,6 +388,8 @@ impl<'a> Follower<'a> {
             if let Some((call, figures)) = contents.calls.last().zip(figures.get_mut(&record.partition())) {
                 figures.newest_call = u64::from(call.edge.time).min(now);
             }
+            self.dead_end.borrow_mut().note(contents, record.timestamp().to_millis().unwrap_or(0));
+            self.figures.filtered_rows.inc_by(contents.left_out.into());
             if let Some(flaw) = &contents.flaw {
                 self.findings.note(flaw.is_ambiguous(), flaw.is_unread_time());
                 progress_of(partitions, record.partition()).note_letter();

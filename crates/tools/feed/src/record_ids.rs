@@ -16,6 +16,7 @@ use crate::dead_letters::Origin;
 use crate::inserts::Entry;
 use crate::ledger::Ledger;
 use crate::probe::Probe;
+use crate::schemas::Schemas;
 use crate::topic::TopicId;
 use crate::{CallFeed, Error};
 
@@ -59,12 +60,13 @@ impl<'a> RecordIds<'a> {
     }
 
     /// A record's calls with its id. The feed's `own` source is that of the record's partition.
-    pub fn entry(&self, record: &OwnedMessage, own: &Source) -> Entry {
+    pub fn entry(&self, record: &OwnedMessage, own: &Source, schemas: &Schemas) -> Entry {
         let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
         let likeness = || (partition, offset, record.timestamp().to_millis(), checksum_of(record));
         let of_letter = if self.letters.is_empty() { None } else { self.letters.get(&likeness()) };
         let source = of_letter.or_else(|| self.of_pointer(partition, offset)).unwrap_or(own).clone();
-        Entry { source, offset, contents: self.feed.mapping.read(record), is_among_rows: false }
+        let contents = self.feed.mapping.read_by(schemas, record, record.timestamp().to_millis());
+        Entry { source, offset, contents, is_among_rows: false }
     }
 
     /// The earlier source that has a pointer to this offset, if any has.

@@ -310,13 +310,17 @@ impl<'a> Recovery<'a> {
         let readings = if let Some((topic, last)) = &origin.points_to {
             self.follow(origin, topic, *last).await?
         } else {
-            vec![(origin.offset, self.mapping.read_as_of(letter, origin.timestamp_ms))]
+            vec![(origin.offset, self.mapping.read_as_of(letter, origin.timestamp_ms).await?)]
         };
         let heir = self.only.filter(|feed| feed.source != origin.name).map(|feed| ledger.of_source(&feed.source));
         let heir = heir.transpose()?.map(|ledger| ledger.calls(origin.partition));
         let mut tried = Vec::new();
-        for (offset, contents) in readings {
-            if contents.calls.is_empty() {
+        for (offset, mut contents) in readings {
+            // A letter's id is used up by what a feed leaves out. But another run of --recover may be meant for that.
+            if self.only.is_none() && contents.left_out > 0 {
+                contents.flaw.get_or_insert(Flaw::Unreadable("one that --where and --each keep"));
+            }
+            if contents.calls.is_empty() && contents.flaw.is_some() {
                 contents.flaw.iter().for_each(|flaw| self.recovered.count_flaw(flaw));
                 continue;
             }
@@ -351,7 +355,7 @@ impl<'a> Recovery<'a> {
                 && let offset = record.offset().cast_unsigned()
                 && offset <= last
             {
-                calls.push((offset, self.mapping.read(record)));
+                calls.push((offset, self.mapping.read(record).await?));
                 found = if offset < last { probe.next().await? } else { Found::Nothing };
             }
             if calls.is_empty() {

@@ -5,17 +5,18 @@ use std::ops::Range;
 use rdkafka::{Message, Offset};
 use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
-use crate::Error;
 use crate::inserts::Entry;
 use crate::probe::Probe;
 use crate::record_ids::RecordIds;
 use crate::topic::Topic;
+use crate::{Error, Mapping};
 
-/// A batch of the first calls at these offsets, and the offset after them. Any other record is a dead letter already.
+/// A batch of the first calls at these offsets, and the offset after them. A record that has only bad rows is a dead letter
+/// already.
 pub(crate) async fn first_calls(
     probe: &Probe,
     topic: &Topic,
-    ids: &RecordIds<'_>,
+    (ids, mapping): (&RecordIds<'_>, &Mapping),
     (partition, source): (i32, &Source),
     offsets: Range<u64>,
 ) -> Result<(Vec<Entry>, u64), Error> {
@@ -23,9 +24,9 @@ pub(crate) async fn first_calls(
     let mut found = probe.at(partition, Offset::Offset(next.cast_signed())).await?;
     while let Some(record) = probe.readable(partition, found).await? {
         next = record.offset().cast_unsigned() + 1;
-        let entry = ids.entry(&record, source);
-        if offsets.contains(&entry.offset) && !entry.contents.calls.is_empty() {
-            calls += entry.contents.calls.len();
+        let entry = ids.entry(&record, source, &mapping.schemas_of([&record].into_iter()).await?);
+        if offsets.contains(&entry.offset) && (!entry.contents.calls.is_empty() || entry.contents.flaw.is_none()) {
+            calls += entry.contents.calls.len().max(1);
             entries.push(entry);
         }
         if next >= offsets.end || calls >= BATCH_UPDATES_MAX {

@@ -77,7 +77,7 @@ impl<'a> Sampler<'a> {
             && let offset = record.offset().cast_unsigned()
             && offset < offsets.end
         {
-            visit(Sampled { partition, offset, contents: self.mapping.read(&record) });
+            visit(Sampled { partition, offset, contents: self.mapping.read(&record).await? });
             found = self.probe.next().await?;
         }
         Ok(())

@@ -117,7 +117,7 @@ pub(crate) fn field<T>(
     }
 }
 
-fn boolean(text: &[u8]) -> Option<bool> {
+pub(crate) fn boolean(text: &[u8]) -> Option<bool> {
     let word =
         || is_among(text, &["t", "y", "yes"]).then_some(true).or(is_among(text, &["f", "n", "no"]).then_some(false));
     strict::boolean(text).or_else(word)

@@ -1,9 +1,11 @@
 //! From one record of CSV or JSON to a call.
 
+mod selection;
 mod topic;
 
 use tidewater_model::Time;
 
+use self::selection::Selection;
 pub use self::topic::{Contents, RECORD_ROWS_MAX, Timestamp, TopicCall};
 use crate::convention::Clue;
 use crate::first_times::{FirstTimes, Spoilt};
@@ -38,6 +40,7 @@ pub struct Decoder {
     indexes: [Option<usize>; FIELDS],
     /// How many empty cells a row may have beyond the columns.
     spare_cells: usize,
+    selection: Selection,
 }
 
 impl Decoder {
@@ -56,7 +59,7 @@ impl Decoder {
             Encoding::Json => [None; FIELDS],
         };
         mapping.partition.yield_to(indexes);
-        Ok(Self { mapping, encoding, indexes, spare_cells: 0 })
+        Ok(Self { mapping, encoding, indexes, spare_cells: 0, selection: Selection::default() })
     }
 
     /// Some exports end each row with a separator, but not the header. Only a file whose rows all do so may, since in any

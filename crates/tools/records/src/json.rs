@@ -6,6 +6,7 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use crate::condition::Cell;
 use crate::{Edition, Flaw};
 
 /// Every member of an object, with its value still as it was written.
@@ -22,10 +23,7 @@ impl<'a> Object<'a> {
     pub(crate) fn text(&self, name: &str, edition: Edition) -> Result<Option<String>, Flaw> {
         const SCALAR: &str = "one value, but an object or an array (a dot in a field's name leads into an object)";
         let is_recent = edition != Edition::Earlier;
-        let found = match self.find(name, |one, other| one == other)? {
-            None if is_recent => self.find(name, are_same_but_for_case)?,
-            found => found,
-        };
+        let found = if is_recent { self.value(name)? } else { self.find(name, |one, other| one == other)? };
         if found.is_none() && edition == Edition::Present && name.contains(',') {
             let names = name.split(',').filter(|name| !name.is_empty());
             return names.filter_map(|name| self.text(name, edition).transpose()).next().transpose();
@@ -40,6 +38,29 @@ impl<'a> Object<'a> {
             other => Ok(other.into()),
         };
         found.map(text).transpose()
+    }
+
+    /// A field as it is written. Its name may be in another case, unless a member has just that name.
+    pub(crate) fn value(&self, name: &str) -> Result<Option<&'a RawValue>, Flaw> {
+        match self.find(name, |one, other| one == other)? {
+            None => self.find(name, are_same_but_for_case),
+            found => Ok(found),
+        }
+    }
+
+    /// A field for a condition. Whatever is within a null is null too.
+    pub(crate) fn cell(&self, name: &str) -> Result<Cell<'a>, Flaw> {
+        let is_null = |name: &str| self.value(name).is_ok_and(|it| it.is_some_and(|value| value.get() == "null"));
+        Ok(match self.value(name)?.map(RawValue::get) {
+            None if name.match_indices('.').any(|(dot, _)| is_null(&name[..dot])) => Cell::Null,
+            None => Cell::Absent,
+            Some("null") => Cell::Null,
+            Some(text) if text.starts_with('"') => {
+                Cell::Text(serde_json::from_str::<String>(text).map_err(unreadable)?.into())
+            }
+            Some(text) if text.starts_with(['{', '[']) => Cell::Nested,
+            Some(other) => Cell::Text(other.into()),
+        })
     }
 
     fn find(&self, name: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {

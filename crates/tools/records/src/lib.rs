@@ -18,6 +18,7 @@ mod absent;
 mod arrow_schema;
 mod call_fields;
 mod changes;
+mod condition;
 mod convention;
 mod csv;
 mod decimal;
@@ -51,6 +52,7 @@ mod topic_survey;
 mod zone;
 
 pub use call_fields::FieldMapping;
+pub use condition::Condition;
 pub use convention::Convention;
 pub use decoder::{Contents, Decoder, Encoding, RECORD_ROWS_MAX, Timestamp, TopicCall};
 pub use duration::DurationUnit;

@@ -150,7 +150,7 @@ impl Mapping {
         [Some(&self.src), Some(&self.dst), weight, time, id, date, duration, kind, answered, imei, cell]
     }
 
-    /// Where each field is among these columns. Upper and lower case are the same.
+    /// Where each field is among these columns.
     pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; FIELDS], Error> {
         let is_needed = |option| match option {
             "weight" => self.weight != Weight::Usual,
@@ -160,11 +160,7 @@ impl Mapping {
         let mut indexes = [None; FIELDS];
         for (field, option) in OPTIONS.into_iter().enumerate() {
             let Some(name) = self.names()[field] else { continue };
-            let matches = |column: &String| column.to_lowercase() == name.to_lowercase();
-            indexes[field] = columns.iter().position(matches);
-            if indexes[field] != columns.iter().rposition(matches) {
-                return Err(Error::AmbiguousColumn(name.into()));
-            }
+            indexes[field] = column_named(columns, name)?;
             if indexes[field].is_none() && is_needed(option) && !self.partition.has(field) {
                 return Err(Error::NoColumn { name: name.into(), option, columns: columns.to_vec() });
             }
@@ -318,6 +314,13 @@ impl Mapping {
     pub(crate) fn invalid_time(&self, expected: &'static str) -> Flaw {
         Flaw::Invalid { field: self.names()[3].unwrap_or_default().into(), expected }
     }
+}
+
+/// Upper and lower case are the same.
+pub(crate) fn column_named(columns: &[String], name: &str) -> Result<Option<usize>, Error> {
+    let matches = |column: &String| column.to_lowercase() == name.to_lowercase();
+    let first = columns.iter().position(matches);
+    if first == columns.iter().rposition(matches) { Ok(first) } else { Err(Error::AmbiguousColumn(name.into())) }
 }
 
 /// What `clue` finds in the caller and the callee.

@@ -44,6 +44,9 @@ pub struct TopicSurvey {
     /// For each member that no call has had, how many calls have needed it.
     lacking: [Option<u64>; FieldMapping::COUNT],
     has_dated_call: bool,
+    /// How many rows have not met the condition, and what is wrong with the first that has and is no call.
+    left_out: u64,
+    first_flaw: Option<Flaw>,
     /// The first record that seems to have its time under another name, and how many do.
     unread_times: Option<(Flaw, u64)>,
     short_durations: u64,
@@ -70,6 +73,8 @@ impl TopicSurvey {
             calls: 0,
             lacking: [Some(0); FieldMapping::COUNT],
             has_dated_call: false,
+            left_out: 0,
+            first_flaw: None,
             unread_times: None,
             short_durations: 0,
             long_durations: 0,
@@ -90,6 +95,8 @@ impl TopicSurvey {
             self.wrong.get_or_insert_with(|| flaw.to_string());
         }
         self.has_dated_call |= !record.calls.is_empty();
+        self.left_out += u64::from(record.left_out);
+        self.first_flaw = self.first_flaw.take().or_else(|| record.flaw.clone());
         self.watch_names(record);
         for call in record.calls.iter().filter(|_| !self.fields.is_empty()) {
             self.calls += 1;
@@ -128,6 +135,7 @@ impl TopicSurvey {
     /// Settles what doubts it can by a survey of other records of the topic, which may include these.
     pub fn consult(&mut self, other: &Self) {
         self.has_dated_call |= other.has_dated_call;
+        self.first_flaw = self.first_flaw.take().or_else(|| other.first_flaw.clone());
         self.unit.consult(&other.unit);
         self.names.iter_mut().zip(&other.names).for_each(|(own, theirs)| own.2.consult(&theirs.2));
         for (own, theirs) in self.lacking.iter_mut().zip(other.lacking) {
@@ -158,6 +166,14 @@ impl TopicSurvey {
                 why: format!("no record has `time`, and {flaw}"),
                 is_final: *count >= ENOUGH_CALLS,
             };
+        }
+        // What is left out is gone for good, and a misspelt value would leave out everything. But calls may be rare.
+        if self.left_out > 0 && !self.has_dated_call {
+            let why = match &self.first_flaw {
+                None => "no record so far has a call that --where and --each would keep".into(),
+                Some(flaw) => format!("no record so far is a call: some are left out, and of another, {flaw}"),
+            };
+            return Verdict::Unproven { why, is_final: false };
         }
         let mut members = Survey::default();
         members.add(Signs { lacks: self.lacking.map(|count| count > Some(0)), ..Signs::default() });

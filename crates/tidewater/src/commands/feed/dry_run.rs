@@ -5,14 +5,15 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use indicatif::HumanCount;
 use tidewater_client::Client;
-use tidewater_command::fields::Fields;
 use tidewater_command::output::utc;
 use tidewater_command::preview::{ROWS_SHOWN, Shown, preview};
-use tidewater_feed::{Kafka, Mapping, Sampled, advice, sample};
+use tidewater_feed::{Kafka, Sampled, advice, sample};
 use tidewater_import::RowsLeftOut;
 use tidewater_model::{Bounds, OutOfBounds, Time};
-use tidewater_records::{TopicSurvey, Verdict};
+use tidewater_records::{FieldMapping, TopicSurvey, Verdict};
 use tokio::time::timeout;
+
+use super::Reading;
 
 /// A dry run is of use before there is a cluster, so it does not wait for one.
 const CLUSTER_LIMIT: Duration = Duration::from_secs(3);
@@ -23,6 +24,7 @@ struct Summary {
     first_rows: Vec<Shown>,
     records: u64,
     calls: u64,
+    filtered: u64,
     self_calls: u64,
     with_fields: u64,
     times: Option<(Time, Time)>,
@@ -33,20 +35,14 @@ struct Summary {
     after: Vec<Time>,
 }
 
-pub async fn run(
-    kafka: &Kafka,
-    topic: &str,
-    mut fields: Fields,
-    trusts_timestamps: bool,
-    client: &Client,
-) -> Result<()> {
+pub async fn run(kafka: &Kafka, topic: &str, mut reading: Reading, client: &Client) -> Result<()> {
     let asking = async {
-        fields.region.default_to_clusters(client).await?;
+        reading.fields.region.default_to_clusters(client).await?;
         anyhow::Ok(client.bounds().await?)
     };
     let answer = timeout(CLUSTER_LIMIT, asking).await.unwrap_or_else(|_| bail!("it has not answered"));
     let bounds = answer.as_ref().ok().copied().flatten();
-    let mapping = Mapping { decoder: fields.decoder()?, trusts_timestamps };
+    let (mapping, has_fields) = (reading.mapping()?, !FieldMapping::from(reading.call_fields).is_empty());
     let (mut survey, mut summary) = (TopicSurvey::new(&mapping.decoder), Summary::default());
     let visit = |record: Sampled| {
         survey.add(&record.contents);
@@ -54,9 +50,20 @@ pub async fn run(
     };
     sample(kafka, topic, &mapping, visit).await?;
 
-    let Summary { first_rows, records, calls, self_calls, with_fields, times, bad_records, first_flaw, old, after } =
-        summary;
-    println!("{topic}\n{}", preview(first_rows, !fields.of_call.is_empty()));
+    let Summary {
+        first_rows,
+        records,
+        calls,
+        filtered,
+        self_calls,
+        with_fields,
+        times,
+        bad_records,
+        first_flaw,
+        old,
+        after,
+    } = summary;
+    println!("{topic}\n{}", preview(first_rows, has_fields));
     let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
     println!(
         "The oldest and the latest records, {} in all, have {} calls{times}. {} are from a number to itself, and have no \
@@ -65,8 +72,11 @@ pub async fn run(
         HumanCount(calls),
         HumanCount(self_calls)
     );
-    if !fields.of_call.is_empty() {
+    if has_fields {
         println!("{} have fields.", HumanCount(with_fields));
+    }
+    if reading.condition.is_some() {
+        println!("{} other rows do not meet --where, and would be left out.", HumanCount(filtered));
     }
     if let Err(error) = answer {
         println!("The cluster's region and window are not known, so give --region if it has one: {error}");
@@ -101,6 +111,7 @@ impl Summary {
         let rows = contents.calls.iter().map(|call| Ok((call.edge, call.fields))).chain(contents.flaw.clone().map(Err));
         self.first_rows.extend(rows.take(ROWS_SHOWN - self.first_rows.len()).map(|row| (place(), row)));
         self.records += 1;
+        self.filtered += u64::from(contents.left_out);
         if let Some(flaw) = contents.flaw {
             self.bad_records += 1;
             self.first_flaw.get_or_insert_with(|| format!("{}: {flaw}", place()));

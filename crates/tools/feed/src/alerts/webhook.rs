@@ -9,8 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
-use reqwest::redirect::Policy;
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{StatusCode, Url};
 use serde::{Deserialize, Serialize};
 use tidewater_client::AlertPlace;
@@ -19,10 +18,9 @@ use tokio::task::block_in_place;
 
 use super::open::Entry;
 use super::{Kept, Outlet, Record, json};
-use crate::{Error, Reminder};
+use crate::{Error, Reminder, http};
 
 const POSTS_AT_ONCE: usize = 8;
-const POST_LIMIT: Duration = Duration::from_secs(30);
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
 /// The file is written anew once it has twice the lines that it needs, and so many more.
 const SPARE_LINES: usize = 1024;
@@ -35,22 +33,7 @@ pub(super) struct WebhookOutlet {
 
 impl WebhookOutlet {
     pub fn open(url: &str, authorization: Option<&str>, state: &Path) -> Result<Self, Error> {
-        // Many a webhook's URL is its only secret, so no message repeats it.
-        let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
-        let url =
-            url.ok_or_else(|| Error::Setup("the webhook must be a URL that begins with http:// or https://".into()))?;
-        let mut headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]);
-        if let Some(authorization) = authorization {
-            let value = HeaderValue::try_from(authorization.trim());
-            let mut value =
-                value.map_err(|_| Error::Setup("the webhook's authorization does not fit a header".into()))?;
-            value.set_sensitive(true);
-            headers.insert(AUTHORIZATION, value);
-        }
-        // Whoever redirects could send subscribers' numbers on to anyone.
-        let http = reqwest::Client::builder().redirect(Policy::none()).timeout(POST_LIMIT).default_headers(headers);
-        let http =
-            http.build().map_err(|error| Error::Setup(format!("cannot make a client for the webhook: {error}")))?;
+        let (http, url) = http::client("the webhook", url, authorization)?;
         let state = StateFile::open(state).map_err(|error| unusable(state, &error))?;
         Ok(Self { http, url, state: state.into() })
     }
@@ -58,19 +41,18 @@ impl WebhookOutlet {
     async fn post(&self, record: &Record) -> Result<(), Error> {
         let ([mut pause, pause_max], mut reminder) = (RETRY_PAUSES, Reminder::default());
         loop {
-            let why =
-                match self.http.post(self.url.clone()).body(record.text.clone()).send().await.map(|it| it.status()) {
-                    // A conflict is how many a system says that it has had this one before.
-                    Ok(status) if status.is_success() || status == StatusCode::CONFLICT => return Ok(()),
-                    Ok(status @ (StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)) => status.to_string(),
-                    Ok(status) if status.is_server_error() => status.to_string(),
-                    Ok(status) => {
-                        return Err(Error::Stuck(format!(
-                            "the webhook has answered {status}. Nothing is lost: mend it, and start the feed again"
-                        )));
-                    }
-                    Err(error) => format!("{:?}", error.without_url()),
-                };
+            let request = self.http.post(self.url.clone()).header(CONTENT_TYPE, "application/json");
+            let why = match request.body(record.text.clone()).send().await.map(|it| it.status()) {
+                // A conflict is how many a system says that it has had this one before.
+                Ok(status) if status.is_success() || status == StatusCode::CONFLICT => return Ok(()),
+                Ok(status) if http::is_passing(status) => status.to_string(),
+                Ok(status) => {
+                    return Err(Error::Stuck(format!(
+                        "the webhook has answered {status}. Nothing is lost: mend it, and start the feed again"
+                    )));
+                }
+                Err(error) => format!("{:?}", error.without_url()),
+            };
             if reminder.is_due() {
                 tracing::warn!("waiting for the webhook: {why}");
             }

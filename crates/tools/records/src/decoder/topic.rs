@@ -57,6 +57,8 @@ pub struct Contents {
     pub calls: Vec<TopicCall>,
     /// What is wrong with its first bad row.
     pub flaw: Option<Flaw>,
+    /// How many of its rows do not meet the decoder's condition. A record whose array is empty counts as one.
+    pub left_out: u32,
     /// The record's timestamp, or 0. It says only which records came later.
     pub sent: i64,
     /// Those of its first good row, if that is JSON.
@@ -77,39 +79,57 @@ impl Flaw {
 }
 
 impl Decoder {
-    /// Reads a record of a topic. How it divides into rows depends on its bytes alone, since their numbers go into ids.
+    /// Reads a record of a topic. A row's number depends on its bytes alone, since that goes into an id.
     pub fn contents(&self, record: &[u8], timestamp: Timestamp) -> Contents {
         let record = match self.unframed(record) {
             Ok(record) => record,
             Err(flaw) => return flaw.into(),
         };
-        let sent = timestamp.milliseconds.unwrap_or(0).max(0);
-        let names = |row| if let Encoding::Json = self.encoding { member_names(row) } else { Vec::new() };
-        let flaw = match self.row_of_topic(record, timestamp) {
-            Ok(call) => return Contents { calls: vec![call], flaw: None, sent, names: names(record) },
-            Err(flaw @ (Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })) => flaw,
-            Err(flaw) => return flaw.into(),
+        let mut contents = Contents { sent: timestamp.milliseconds.unwrap_or(0).max(0), ..Contents::default() };
+        let flaw = match &self.selection.array {
+            Some(_) => Flaw::Unreadable("a JSON object"),
+            None => match self.add_row(&mut contents, None, record, timestamp) {
+                Ok(()) => return contents,
+                Err(flaw @ (Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })) => flaw,
+                Err(flaw) => return flaw.into(),
+            },
         };
         let rows = self.rows_of(record);
-        if rows.is_empty() || rows == [record.trim_ascii()] {
+        if rows.is_empty() || (self.selection.array.is_none() && rows == [record.trim_ascii()]) {
             return flaw.into();
         }
         if rows.len() > RECORD_ROWS_MAX {
             return Flaw::Unreadable("a record of at most 1,048,576 rows").into();
         }
-        let mut contents = Contents { sent, ..Contents::default() };
-        for (number, row) in (0..).zip(rows) {
-            match self.row_of_topic(row, timestamp) {
-                Ok(call) => {
-                    if contents.calls.is_empty() {
-                        contents.names = names(row);
-                    }
-                    contents.calls.push(TopicCall { row: Some(number), ..call });
-                }
-                Err(flaw) => _ = contents.flaw.get_or_insert(flaw),
+        let mut add = |number, row: Result<&[u8], Flaw>| {
+            if let Err(flaw) = row.and_then(|row| self.add_row(&mut contents, Some(number), row, timestamp)) {
+                contents.flaw.get_or_insert(flaw);
             }
+        };
+        match &self.selection.array {
+            Some(array) => self.visit_elements((record, &rows), array, add),
+            None => (0..).zip(rows).for_each(|(number, row)| add(number, Ok(row))),
+        }
+        if contents.calls.is_empty() && contents.flaw.is_none() {
+            contents.left_out = contents.left_out.max(1);
         }
         contents
+    }
+
+    /// Adds a row's call, or counts it as left out. A bad one changes nothing.
+    fn add_row(&self, to: &mut Contents, number: Option<u32>, row: &[u8], timestamp: Timestamp) -> Result<(), Flaw> {
+        if !self.is_selected(row)? {
+            to.left_out += 1;
+            return Ok(());
+        }
+        let call = TopicCall { row: number, ..self.row_of_topic(row, timestamp)? };
+        if to.calls.is_empty() && matches!(self.encoding, Encoding::Json) {
+            to.names = member_names(row);
+        }
+        // Most records have one call, and a feed holds thousands of them.
+        to.calls.reserve_exact(number.is_none().into());
+        to.calls.push(call);
+        Ok(())
     }
 
     /// Reads a record of one row. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
@@ -122,9 +142,9 @@ impl Decoder {
     fn unframed<'a>(&self, record: &'a [u8]) -> Result<&'a [u8], Flaw> {
         match (record, &self.encoding) {
             ([0, _, _, _, _, json @ ..], Encoding::Json) if matches!(json.trim_ascii(), [b'{' | b'[', ..]) => Ok(json),
-            ([0, _, _, _, _, _, ..], _) => {
-                Err(Flaw::Unreadable("text: it has a schema registry's frame, and Avro and Protobuf are not read"))
-            }
+            ([0, _, _, _, _, _, ..], _) => Err(Flaw::Unreadable(
+                "text: it has a schema registry's frame (give --registry to read Avro and Protobuf)",
+            )),
             _ => Ok(record.strip_prefix("\u{feff}".as_bytes()).unwrap_or(record)),
         }
     }

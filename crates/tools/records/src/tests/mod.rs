@@ -6,6 +6,7 @@ mod files;
 mod numbers;
 mod parquet_types;
 mod partitions;
+mod selections;
 mod times;
 mod topics;
 
