@@ -50,7 +50,8 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [lanes-store](lanes-store.md) | The second core's store: blocks with CRCs that are edited in place, and pins and bases by excerpts | |
 | [lanes-apply](lanes-apply.md) | Applying updates and moving vertices on lanes: the phases, mirrors, a partitioner on each lane, and where the instructions went | |
 | [lanes-rounds](lanes-rounds.md) | Any program on the new core: where margins, digests and mirrors' values live, and what each program costs there | |
-| [lanes-threads](lanes-threads.md) | Two cores behind one trait, and the pool of threads that runs a worker's lanes | |
+| [lanes-threads](lanes-threads.md) | Two cores behind one trait, and the pool of threads that runs a worker's lanes | Partly superseded by [one-core](one-core.md) |
+| [one-core](one-core.md) | Deleting the paged core, what took its place in the tests, and splitting the largest crates | |
 | [small-limits](small-limits.md) | What lanes took beyond a small `memory_limit`: threads, the program's pages and migration | |
 | [allocator](allocator.md) | Giving memory back | |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker | |

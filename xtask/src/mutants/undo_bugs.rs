@@ -80,7 +80,7 @@ pub const UNDO_BUGS: &[Bug] = &[
         caught_in: REPAIR_TESTS,
         file: "crates/engine/compute/src/rounds/fixed/values.rs",
         find: "self.undo.record(|| (slot, round as u32, old));",
-        replace: "",
+        replace: "let _: Cell<P::Value> = old;",
     },
     Bug {
         name: "No undo record is made of a hub's vote",

@@ -44,7 +44,7 @@ use crate::directory::{Checksums, Directory, Now, post_conditions};
 pub(super) const EXISTED: u16 = flag::APPLY[0];
 /// That of one which is leaving or arriving in this very call.
 pub(super) const MOVING: u16 = flag::APPLY[1];
-/// That of a vertex, owned or mirrored, that is being [refilled](super::refill).
+/// That of a vertex, owned or mirrored, that is being refilled.
 pub const REFILLED: u16 = flag::APPLY[2];
 
 /// An owned vertex has gained or lost its tie with a mirror.

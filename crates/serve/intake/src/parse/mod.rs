@@ -1,6 +1,6 @@
 //! From a request's body to a [`Batch`], or to the reason why not.
 //!
-//! Each format only splits its rows into [`Fields`] of text. The rules are here, once, so the formats cannot disagree.
+//! Each format only splits its rows into `Fields` of text. The rules are here, once, so the formats cannot disagree.
 //! They take only the [strict](tidewater_records::strict) form of each field, since a program wrote it, but a subscriber
 //! may also be a phone number.
 

@@ -2,7 +2,7 @@
 //!
 //! It is the only log that names subscribers, so it has a file of its own. What is rare gets a line each time. That is
 //! synced before its action, and an action whose line cannot be written is refused; so a line may stand for a request
-//! that then failed or was a retry. Later lines say what became of [marks]. What is frequent is counted, so that the
+//! that then failed or was a retry. Later lines say what became of marks. What is frequent is counted, so that the
 //! file grows with time and not with traffic.
 
 mod counts;
@@ -213,7 +213,7 @@ impl AuditLog {
         self.file.is_failing()
     }
 
-    /// Serves a request, and accounts for it as its route's [`Policy`] says.
+    /// Serves a request, and accounts for it as its route's `Policy` says.
     pub async fn around<Answering: Future<Output = Response>>(
         &self,
         caller: &Caller,
