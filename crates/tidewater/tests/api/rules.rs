@@ -480,3 +480,19 @@ fn reviewing_by_replica_1(cluster: &Cluster) -> String {
     });
     url
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_waits_while_its_program_is_switched_off_and_then_catches_up() {
+    let (cluster, mut hook) = (start(&["--workers", "1", "--programs", "fraud,degrees"]).await, Webhook::start());
+    run(&cluster, &["rule", "create", "wide", "--when", "out_degree >= 3"]).unwrap();
+    let mut feed = hook.feed(&cluster, "--rule wide");
+    apply(&cluster, "before", &calls(1, 10..13, 0)).await;
+    hook.expect(1, None);
+    run(&cluster, &["program", "off", "degrees"]).unwrap();
+    wait_for("the feed to notice", || feed.output().contains("switched off").then_some(()));
+    apply(&cluster, "meanwhile", &calls(2, 10..13, 0)).await;
+    assert_eq!(feed.ended(), None);
+    run(&cluster, &["program", "on", "degrees"]).unwrap();
+    let alert = std::iter::repeat_with(|| hook.next()).find(|record| record["type"] != "gap").unwrap();
+    assert_eq!(json!([alert["id"], alert["alert_state"]]), json!([2, "open"]));
+}

@@ -81,6 +81,11 @@ impl Error {
         matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 409 && problem.detail.contains("belongs to a feed"))
     }
 
+    /// A program that alerts need has failed, or an operator has stopped it. It may be switched on again.
+    fn is_switched_off(&self) -> bool {
+        matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 409 && problem.detail.contains("switched off"))
+    }
+
     fn is_foreign(&self) -> bool {
         matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 403 && problem.detail.contains("another token"))
     }

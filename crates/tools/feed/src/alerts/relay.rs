@@ -29,6 +29,7 @@ const REVIEW_TIME: Duration = Duration::from_millis(100);
 const REVIEW_PAUSE_FACTOR: u32 = 10;
 /// Listing the rules costs an append to the control log.
 const RULE_CHECK_EVERY: Duration = Duration::from_secs(10);
+const SWITCHED_OFF_PAUSE: Duration = Duration::from_secs(5);
 const REASONS_AT_ONCE: usize = 4;
 const CONTACTS_OF_A_REASON: usize = 5;
 /// Follows the digest beside a place from which the feed has yet to catch up.
@@ -60,8 +61,15 @@ pub(super) async fn run(
         let (client, must_catch_up) = (client.anew(), after.is_none() || note.ends_with(BEHIND));
         let entries = &mut entries;
         let mut relay = Relay { feed, client, outlet, figures, stored, digest, must_catch_up, told: 0, entries };
-        relay.follow(interest, after, std::mem::take(&mut is_first)).await?;
-        tracing::info!("the rule has been replaced, so the feed begins again with a gap");
+        match relay.follow(interest, after, std::mem::take(&mut is_first)).await {
+            Ok(()) => tracing::info!("the rule has been replaced, so the feed begins again with a gap"),
+            Err(error) if error.is_switched_off() => {
+                tracing::warn!("waiting for the program: {error}");
+                tokio::time::sleep(SWITCHED_OFF_PAUSE).await;
+                Kept { place, entries: *relay.entries, .. } = outlet.kept().await?;
+            }
+            Err(error) => return Err(error),
+        }
     }
 }
 
