@@ -29,6 +29,8 @@ pub(crate) struct Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Merit {
     workers: usize,
+    /// Stand-ins in another replica's zone, which were a last resort.
+    intruders: Reverse<usize>,
     /// Operators upgrade a replica by its own machines, so a borrowed one is given back as soon as it can be.
     borrowed: Reverse<usize>,
     /// A machine that is partly at work for one replica is of no use to another, so fewer are better.
@@ -117,14 +119,14 @@ impl<'a> Roster<'a> {
     /// The idle workers that could take the places of `lost` members beside the survivors, best first. They are well, and
     /// of the survivors' build. Slow ones follow, if the graph would not fit without them. There may be more than are needed.
     ///
-    /// The loss of a zone should harm one replica. So those of the replica's own zones come first, and those of another
-    /// replica's last.
+    /// The loss of a zone should harm one replica. So those of the replica's own zones come first, and none comes from a
+    /// zone that only another replica uses.
     pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
         let (own, occupied) = (zones(self.members()), zones(self.members_of_others()));
         let is_own = |zone: &str| own.contains(zone);
         let is_free = |zone: &str| is_own(zone) || !occupied.contains(zone);
         let at_least = |fitness| {
-            let allowed: [&dyn Fn(&str) -> bool; 3] = [&is_own, &is_free, &|_| true];
+            let allowed: [&dyn Fn(&str) -> bool; 2] = [&is_own, &is_free];
             allowed.map(|is_allowed| self.stand_ins_from(is_allowed, fitness, lost)).concat()
         };
         let once = |members: Vec<Member>| {
@@ -226,7 +228,15 @@ impl<'a> Roster<'a> {
         };
         let borrowed = members.iter().filter(is_on_loan).count();
         let machines = if self.target.replicas > 1 { machines(members).len() } else { 0 };
-        Merit { workers: members.len(), borrowed: Reverse(borrowed), machines: Reverse(machines) }
+        let intruders = Reverse(self.intruders(members));
+        Merit { workers: members.len(), intruders, borrowed: Reverse(borrowed), machines: Reverse(machines) }
+    }
+
+    /// How many of these are in a zone that another replica works in, and that none of this one's own workers is in.
+    fn intruders(&self, members: &[Member]) -> usize {
+        let own = self.pool.detector().known().map(|it| &it.member).filter(|member| !self.is_stand_in(member));
+        let foreign = &zones(self.members_of_others()) - &zones(own);
+        members.iter().filter(|member| member.zone.as_deref().is_some_and(|zone| foreign.contains(zone))).count()
     }
 
     pub(crate) fn is_stand_in(&self, member: &Member) -> bool {
@@ -240,7 +250,8 @@ impl<'a> Roster<'a> {
     }
 
     /// The loss of a zone should harm one replica. So a replica keeps to the zones of its own workers and those that no
-    /// other uses, or moves whole to one that has more to offer. Only a lone replica, or the last that could serve, takes workers from anywhere.
+    /// other uses. It moves whole to another's only if it could not run otherwise. Only a lone replica, or the last that
+    /// could serve, takes workers from anywhere.
     fn fill_from_one_zone(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
         let members = || eligible.iter().map(|heartbeat| &heartbeat.member);
         let all = zones(members());
@@ -263,7 +274,10 @@ impl<'a> Roster<'a> {
             .iter()
             .map(|&zone| within(&BTreeSet::from([zone])))
             .chain([within(&own), within(&(&own | &(&all - &occupied)))]);
-        let best = confined.max_by_key(rank).unwrap_or_default();
+        let can_run_apart = |chosen: &[Member]| {
+            chosen.len() * 2 >= self.wanted() && self.has_room(chosen.len()) && self.intruders(chosen) == 0
+        };
+        let best = confined.max_by_key(|chosen| (can_run_apart(chosen), rank(chosen))).unwrap_or_default();
         let may_spread = self.target.replicas == 1 || (!self.is_covered() && !self.has_room(best.len()));
         if may_spread { std::cmp::max_by_key(within(&all), best, rank) } else { best }
     }

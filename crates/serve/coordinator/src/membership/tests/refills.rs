@@ -38,6 +38,23 @@ impl Refilling {
         refilling
     }
 
+    /// Each word has a zone's digit, and then its workers.
+    fn in_zones(mut self, zones: &str) -> Self {
+        for word in zones.split(' ') {
+            for name in word[1..].chars() {
+                let member = &mut self.scene.worker(name).member;
+                (member.zone, member.machine) = (Some(word[..1].into()), name.into());
+            }
+        }
+        let mut states = self.scene.state.replicas().to_vec();
+        for member in states.iter_mut().flat_map(|it| &mut Arc::make_mut(it.epoch.as_mut().unwrap()).members) {
+            *member = self.scene.worker(member.name.chars().next().unwrap()).member.clone();
+        }
+        self.scene.state = std::mem::take(&mut self.scene.state).assuming_replicas(states);
+        assert!(self.run(1.0).is_empty());
+        self
+    }
+
     fn silence(&mut self, names: &str) {
         self.heard.retain(|name| !names.contains(name));
     }
@@ -260,6 +277,34 @@ fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_stand_ins_from_i
         assert!(refilling.run(1.0).is_empty());
         refilling.silence("cd");
         assert_eq!(refilling.run(10.0), [ranks]);
+    }
+}
+
+#[test]
+fn no_stand_in_comes_from_the_other_replicas_zone_and_the_lost_worker_is_waited_for_instead() {
+    let mut refilling = large(2, "S").in_zones("1abcd 2wxyzS");
+    refilling.silence("b");
+    assert!(refilling.run(60.0).is_empty());
+    refilling.restart("b");
+    assert_eq!(refilling.run(1.0), ["abcd"]);
+
+    // A zone in which the operator has put workers of both has nothing to lose.
+    let mut refilling = large(2, "S").in_zones("1abwx 2cdyzS");
+    refilling.silence("b");
+    assert_eq!(refilling.run(3.0), ["aScd"]);
+}
+
+#[test]
+fn a_stand_in_that_has_joined_the_two_replicas_zones_leaves_once_the_replicas_own_worker_is_back() {
+    for (zones, ranks) in [("1abcd 2wxyzS", "a.cdb"), ("1abcd 2wxyz 3S", "aScd"), ("1acwx 2bdyzS", "aScd")] {
+        let mut refilling = Refilling::new(2, "a b c d", "S");
+        refilling.silence("b");
+        assert_eq!(refilling.run(3.0), ["aScd"]);
+        refilling = refilling.in_zones(zones);
+        refilling.restart("b");
+        refilling.scene.worker('S').term.is_empty = true;
+        assert!(refilling.run(120.0).is_empty());
+        assert_eq!(refilling.ranks(), ranks, "{zones}");
     }
 }
 

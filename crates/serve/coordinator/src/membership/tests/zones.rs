@@ -36,6 +36,12 @@ fn a_replica_whose_zone_is_lost_moves_to_one_that_the_other_does_not_use() {
 }
 
 #[test]
+fn a_replica_stays_apart_with_fewer_workers_though_the_others_zone_has_a_whole_set_of_spares() {
+    assert_eq!(chosen(2, "a1 b1 P2 Q2 R2"), "ab");
+    assert_eq!(chosen(2, "P2 Q2 R2 S3 T3"), "ST");
+}
+
+#[test]
 fn a_lone_replica_prefers_its_own_zone_but_takes_what_there_is() {
     assert_eq!(chosen(1, "a1 b1 R2 T1"), "Tab");
     assert_eq!(chosen(1, "a1 b1 R2"), "abR");
