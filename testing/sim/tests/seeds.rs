@@ -816,3 +816,9 @@ fn a_seed_replays_exactly_in_another_process() {
     let output = simulator.args(["storm", "--count", "20", "--threads", "2"]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout).trim_end(), Scenario::Storm.campaign(0..20, 1).to_string());
 }
+
+#[test]
+fn a_worker_that_wakes_before_its_stand_in_is_ready_goes_on_with_its_share() {
+    let reached = ["workers that came back with their shares", "workers that came back too late"];
+    passes(Scenario::ReturnDuringRefill, 40, &reached);
+}

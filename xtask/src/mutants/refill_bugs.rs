@@ -108,4 +108,32 @@ pub const REFILL_BUGS: &[Bug] = &[
         find: "!control.replica(replica).is_joining(&self.member)",
         replace: "true",
     },
+    Bug {
+        name: "A worker that is called back has a say in which superstep is stable",
+        caught_in: "return-during-refill",
+        file: "crates/engine/worker/src/superstep/repair.rs",
+        find: "all.iter().filter(|(_, is_joining)| !is_joining)",
+        replace: "all.iter().filter(|_| true)",
+    },
+    Bug {
+        name: "A worker that is called back counts as a survivor whatever superstep it has",
+        caught_in: "return-during-refill",
+        file: "crates/engine/worker/src/superstep/repair.rs",
+        find: "all.iter().filter(|(share, _)| share.has(agreed))",
+        replace: "all.iter().filter(|(share, _)| share.settled.is_some())",
+    },
+    Bug {
+        name: "A worker that a repair has left out drops its share at once",
+        caught_in: "return-during-refill",
+        file: "crates/engine/worker/src/status.rs",
+        find: "is_repairing && rank.is_none() && is_protected",
+        replace: "is_repairing && rank.is_none() && is_protected && false",
+    },
+    Bug {
+        name: "A coordinator calls back a worker whose share is out of date",
+        caught_in: "coordinator",
+        file: "crates/serve/coordinator/src/repairing.rs",
+        find: "kept.rank == rank && kept.has(stable)",
+        replace: "kept.rank == rank",
+    },
 ];

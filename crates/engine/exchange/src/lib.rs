@@ -202,6 +202,11 @@ impl Peers {
         self.bytes_sent.iter_mut().zip(bytes).for_each(|(own, bytes)| *own += bytes);
     }
 
+    /// Counts from nothing, since another worker has adopted what this one has sent.
+    pub fn forget_bytes_sent(&mut self) {
+        self.bytes_sent = Default::default();
+    }
+
     /// How long this worker has spent waiting for others.
     pub fn waited(&self) -> Duration {
         self.waited

@@ -282,6 +282,8 @@ pub(crate) mod status {
 
     /// A coordinator that is well answers several heartbeats a second.
     pub(crate) const ANSWER_MEMORY: Duration = Duration::from_secs(10);
+    /// A worker that wakes to find itself replaced goes on for this long, to stage what its peers staged while it slept.
+    pub(crate) const WINDING_UP: Duration = Duration::from_millis(250);
 }
 
 pub(crate) mod store_proxy {

@@ -11,12 +11,12 @@ use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
+use tidewater_protocol::messages::{Ending, Heartbeat, KeptShare, TermReport, Trouble};
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
 use tidewater_publish::Pins;
 
-use crate::limits::status::ANSWER_MEMORY;
+use crate::limits::status::{ANSWER_MEMORY, WINDING_UP};
 use crate::timing::Pace;
 
 pub(crate) struct EpochStatus {
@@ -43,6 +43,8 @@ struct State {
     assignment: Option<ControlState>,
     /// The same, if the newest term is a repair that this worker has survived.
     repair: Option<ControlState>,
+    /// Whether a repair that is under way has left this worker out. It keeps its share, in case it is called back.
+    is_set_aside: bool,
     term: TermReport,
     /// Why this worker has given it up, if it has.
     trouble: Option<Trouble>,
@@ -59,6 +61,11 @@ struct State {
 impl State {
     fn epoch_number(&self) -> u64 {
         self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+    }
+
+    /// Whether the computing thread has yet to take up what a coordinator has said.
+    fn has_news(&self) -> bool {
+        self.assignment.is_some() || self.repair.is_some()
     }
 }
 
@@ -100,6 +107,12 @@ impl EpochStatus {
         self.state.until(|state| Some((state.epoch.clone()?, state.repair.take()?))).await
     }
 
+    /// Waits until a repair has left this worker out, and it should stop where it is.
+    pub(crate) async fn await_setting_aside(&self) {
+        self.state.until(|state| state.is_set_aside.then_some(())).await;
+        self.runtime.sleep(WINDING_UP).await;
+    }
+
     /// Takes in a coordinator's view of the control log, if this replica has a newer epoch in it. A newer term of the same
     /// epoch is news only to a worker that is not at work there, or if a repair has come in between. Returns false
     /// if the view is out of date.
@@ -107,11 +120,12 @@ impl EpochStatus {
         let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else {
             return false;
         };
-        let position = control.position();
+        let (position, is_repairing) = (control.position(), control.replica(replica).is_repairing());
         self.state.update(|state| {
+            let is_over = state.is_set_aside && !is_repairing;
             // A stand-in may be called to another replica's epoch, which is older than the one that it has been following.
             let is_newer = |known: &Epoch| match known.replica == epoch.replica {
-                true => epoch.version() > known.version(),
+                true => epoch.version() > known.version() || (is_over && epoch.version() == known.version()),
                 false => {
                     position >= state.position && (epoch.number > known.number || epoch.members.contains(&self.member))
                 }
@@ -120,17 +134,23 @@ impl EpochStatus {
             if state.epoch.as_ref().is_some_and(|known| known.cluster != epoch.cluster || !is_newer(known)) {
                 return false;
             }
-            let at_work =
-                state.epoch.as_ref().filter(|it| it.number == epoch.number && it.members.contains(&self.member));
-            // A stand-in begins with nothing, even if it still has what it had before it was lost.
-            let has_survived =
-                epoch.members.contains(&self.member) && !control.replica(replica).is_joining(&self.member);
-            if at_work.is_some() && epoch.term.is_repair() && has_survived {
+            let at_work = state.epoch.as_ref().filter(|known| {
+                known.number == epoch.number && (known.members.contains(&self.member) || state.is_set_aside)
+            });
+            // A stand-in begins with nothing, unless it has stopped with that very rank's share. The repair finds out
+            // whether that is of any use.
+            let rank = epoch.rank_of(&self.member);
+            let has_share = state.term.can_refill && state.term.kept.is_some_and(|kept| Some(kept.rank) == rank);
+            let has_survived = !control.replica(replica).is_joining(&self.member) && !state.is_set_aside;
+            let is_protected = state.term.can_refill && state.term.protected_workers > 0 && state.assignment.is_none();
+            let term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
+            if at_work.is_some() && epoch.term.is_repair() && rank.is_some() && (has_survived || has_share) {
                 state.trouble = state.trouble.take().filter(|_| !state.term.can_refill);
-                state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
-                state.epoch = Some(epoch);
-                state.repair = Some(control);
-            } else if at_work.is_none_or(|known| epoch.term.last_repair > known.term.number) {
+                (state.epoch, state.term, state.repair, state.is_set_aside) = (Some(epoch), term, Some(control), false);
+            } else if at_work.is_some() && is_repairing && rank.is_none() && is_protected {
+                state.trouble = None;
+                (state.epoch, state.term, state.repair, state.is_set_aside) = (Some(epoch), term, None, true);
+            } else if state.is_set_aside || at_work.is_none_or(|known| epoch.term.last_repair > known.term.number) {
                 let term = TermReport { number: epoch.term.number, ..TermReport::default() };
                 *state = State { epoch: Some(epoch), assignment: Some(control), term, ..State::default() };
             }
@@ -142,7 +162,7 @@ impl EpochStatus {
     /// Notes the next term of the epoch in which this worker is at work, unless there has been other news meanwhile.
     pub(crate) fn begin_term(&self, epoch: &Arc<Epoch>) {
         self.state.with(|state| {
-            if state.assignment.is_none() && state.repair.is_none() {
+            if !state.has_news() && !state.is_set_aside {
                 state.epoch = Some(Arc::clone(epoch));
                 state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
             }
@@ -166,7 +186,8 @@ impl EpochStatus {
     pub(crate) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
         self.state.with(|state| {
             if state.epoch_number() == epoch.number {
-                (state.term.can_refill, state.trouble) = (false, Some(self.trouble(epoch, error)));
+                (state.term.can_refill, state.term.kept) = (false, None);
+                state.trouble = (!state.is_set_aside).then(|| self.trouble(epoch, error));
             }
         });
     }
@@ -174,10 +195,15 @@ impl EpochStatus {
     /// The same for a worker that keeps its graph. A repair ends this trouble, and may be on its way already.
     pub(crate) fn ask_for_repair(&self, epoch: &Epoch, error: &EpochError) {
         self.state.with(|state| {
-            if state.epoch_number() == epoch.number && state.assignment.is_none() && state.repair.is_none() {
+            if state.epoch_number() == epoch.number && !state.has_news() && !state.is_set_aside {
                 state.trouble = Some(self.trouble(epoch, error));
             }
         });
+    }
+
+    /// Notes the share with which this worker has stopped for a repair, or `None` once it goes on.
+    pub(crate) fn note_kept(&self, kept: Option<KeptShare>) {
+        self.state.with(|state| state.term.kept = kept.filter(|it| it.settled.is_some() && state.assignment.is_none()));
     }
 
     fn trouble(&self, epoch: &Epoch, error: &EpochError) -> Trouble {

@@ -127,13 +127,16 @@ impl<'a> Driver<'a> {
             driver.begin_term().await?;
         }
         loop {
-            let news = worker.status.next_repair().map(ControlFlow::Continue);
-            match race(news, driver.run_terms(repair).map(ControlFlow::Break)).await {
-                ControlFlow::Continue(next) => repair = Some(next),
+            let news = race(worker.status.next_repair().map(Some), worker.status.await_setting_aside().map(|()| None));
+            match race(news.map(ControlFlow::Continue), driver.run_terms(repair).map(ControlFlow::Break)).await {
+                ControlFlow::Continue(Some(next)) => repair = Some(next),
+                ControlFlow::Continue(None) => repair = Some(driver.await_repair().await),
                 ControlFlow::Break(Err(error @ (EpochError::Silent(_) | EpochError::CutOff)))
                     if driver.can_be_refilled() =>
                 {
-                    repair = Some(driver.await_repair(&error).await);
+                    tracing::info!(name: "repairs awaited", "waiting for a repair: {error}");
+                    worker.status.ask_for_repair(driver.peers.epoch(), &error);
+                    repair = Some(driver.await_repair().await);
                 }
                 ControlFlow::Break(outcome) => return outcome,
             }

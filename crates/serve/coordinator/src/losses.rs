@@ -8,6 +8,7 @@ pub(crate) type Fate = [&'static str; 2];
 pub(crate) const RESTARTED: Fate = ["has restarted", "have restarted"];
 pub(crate) const SILENT: Fate = ["is silent", "are silent"];
 pub(crate) const SILENT_EARLIER: Fate = ["was silent", "were silent"];
+pub(crate) const BACK: Fate = ["is back with its share", "are back with their shares"];
 
 /// Says it of those `members` that it `has_befallen`, if there are any.
 pub(crate) fn describe(

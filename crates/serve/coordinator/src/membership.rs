@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     resize_from: Duration,
     /// Since when a repair has been put off for workers that may come back.
     repair_waits_since: Option<Duration>,
+    /// The workers that the present repair has left out only for being absent.
+    absent: Vec<Member>,
     /// No epoch that could be repaired is ended before this time.
     awake_from: Duration,
 }
@@ -168,6 +170,7 @@ impl Membership {
             repairs: false,
             resize_from: now,
             repair_waits_since: None,
+            absent: Vec::new(),
             awake_from: now,
         }
     }
@@ -221,6 +224,9 @@ impl Membership {
             return Decision::Wait;
         }
 
+        if !replica.is_repairing() {
+            self.absent.clear();
+        }
         let is_halted = state.halt_of(self.replica).is_some();
         let since = self.repair_waits_since.take().unwrap_or(now);
         let plan = self.repairer(pool, state, now).map_or(Plan::Nothing, |repairer| repairer.of_losses(now - since));
@@ -232,6 +238,7 @@ impl Membership {
                 }
                 lost.iter().for_each(|member| pool.note_lost(member));
                 lost.first().into_iter().for_each(|first| pool.blame(replica, &first.name, failure, now));
+                self.absent.extend(lost.into_iter().filter(|_| failure == Failure::Absence));
                 return self.repair(amendment, now);
             }
             Plan::Wait => {
@@ -242,7 +249,10 @@ impl Membership {
                 self.repair_waits_since = Some(since);
                 Some(EpochError::CannotRepair(obstacle))
             }
-            Plan::Nothing => None,
+            Plan::Nothing => match self.repairer(pool, state, now).and_then(|it| it.of_returns(&self.absent)) {
+                Some(amendment) => return self.repair(amendment, now),
+                None => None,
+            },
         };
         let fault = self.fault(pool, state, is_last_in_step, now).map(|fault| match obstacle {
             Some(obstacle) => format!("{fault}, and {obstacle}"),

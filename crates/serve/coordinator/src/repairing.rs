@@ -10,18 +10,18 @@ use tidewater_model::Rank;
 use tidewater_protocol::control::{ControlState, ReplicaState};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::memory::FULL_PERCENT;
-use tidewater_protocol::messages::TermReport;
+use tidewater_protocol::messages::{KeptShare, TermReport};
 use tidewater_protocol::term::Amendment;
 
 use crate::failure_detector::Verdict;
 use crate::limits::membership::STRAGGLERS_WAIT;
 use crate::limits::patience::RETURN_SPREAD;
 use crate::limits::repairing::{COVERED_RETURN_WAIT, RETURN_WAIT};
-use crate::losses::describe_absent;
+use crate::losses::{BACK, describe, describe_absent};
 use crate::patience;
 use crate::quarantine::Failure;
 use crate::roster::Roster;
-use crate::worker_pool::{GATHERING, WorkerPool};
+use crate::worker_pool::{Fitness, GATHERING, WorkerPool};
 
 /// The ranks below the leader's are not used again, and every table by rank keeps room for them.
 const LOST_LEADERS_MAX: Rank = 256;
@@ -103,6 +103,30 @@ impl<'a> Repairer<'a> {
         let Some((first, sickness)) = sick.first() else { return Plan::Nothing };
         let lost = self.with_missing(&Vec::from_iter(sick.iter().map(|(member, _)| *member)));
         self.plan(lost, Failure::Absence, &format!("{} is sick ({})", first.name, sickness.name()))
+    }
+
+    /// Gives the ranks that are being refilled back to workers that were only `absent`, if all of those have kept their
+    /// shares as of the superstep from which the survivors go on. Nothing is then loaded or computed.
+    pub(crate) fn of_returns(&self, absent: &[Member]) -> Option<Amendment> {
+        let Self { pool, state, replica, epoch, now, .. } = *self;
+        let refilling = &replica.transition.as_ref().filter(|_| pool.troubles(replica).next().is_none())?.amendment;
+        let kept_by = |member: &Member| {
+            let latest = pool.detector().latest(&member.name).filter(|it| it.member == *member)?;
+            latest.term.kept.filter(|_| (latest.epoch, latest.term.number) == epoch.version())
+        };
+        let survivors = epoch.members.iter().filter(|member| !replica.is_joining(member));
+        let stable = KeptShare::stable(survivors.map(kept_by).collect::<Option<Vec<_>>>()?)?;
+        let can_go_on = |member: &Member, rank: Rank| {
+            kept_by(member).is_some_and(|kept| kept.rank == rank && kept.has(stable))
+                && !self.is_absent(member)
+                && pool.fitness(member, now) == Fitness::Well
+                && !state.orders().retired.contains(&member.name)
+                && state.members().all(|other| other.name != member.name)
+        };
+        let back = refilling.vacated.iter().map(|&rank| absent.iter().find(|it| can_go_on(it, rank)).cloned());
+        let back = back.collect::<Option<Vec<_>>>()?;
+        let reason = describe(&[&back, &epoch.members[..]].concat(), BACK, |member| back.contains(member))?;
+        Amendment::repair(epoch, refilling.vacated.clone(), back, &reason)
     }
 
     /// If anyone may be dead, that explains a suspicion better than the network does.

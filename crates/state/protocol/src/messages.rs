@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
-use tidewater_model::{ClusterId, Position, Superstep, VertexId};
+use tidewater_model::{ClusterId, Position, Rank, Superstep, VertexId};
 use tidewater_programs::Row;
 
 use crate::anchor::{Anchors, Doubt};
@@ -142,6 +142,31 @@ pub struct TermReport {
     pub can_refill: bool,
     /// How long the others have waited for it at exchanges, in this epoch.
     pub late_milliseconds: u64,
+    /// Set from when it stops for a repair until that is carried out, even by a worker that the repair has left out.
+    pub kept: Option<KeptShare>,
+}
+
+/// The share of the graph that a worker has in memory, while no superstep is under way there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptShare {
+    /// Whose it is.
+    pub rank: Rank,
+    /// The superstep that it is at, unless that has been settled, or another has been begun.
+    pub staged: Option<Proof>,
+    /// The one to which it can be undone.
+    pub settled: Option<Proof>,
+}
+
+impl KeptShare {
+    /// The superstep from which a repair goes on: the last that all `survivors` have staged.
+    pub fn stable(survivors: impl IntoIterator<Item = Self>) -> Option<Proof> {
+        survivors.into_iter().filter_map(|share| share.staged.or(share.settled)).min()
+    }
+
+    /// Whether it can go on from that superstep.
+    pub fn has(&self, superstep: Proof) -> bool {
+        [self.staged, self.settled].contains(&Some(superstep))
+    }
 }
 
 impl Heartbeat {

@@ -326,4 +326,6 @@ pub enum Scenario {
     LossesDuringFullRuns,
     /// On lanes, one worker after another is lost and refilled while the store is down
     LossesInAnOutage,
+    /// A worker that wakes before its stand-in is ready goes on, and one that is called back at any moment does no harm
+    ReturnDuringRefill,
 }

@@ -166,6 +166,7 @@ impl Scenario {
             Self::CutOffZone => lost_replicas::cut_off_zone(load).boxed_local(),
             Self::LossesDuringFullRuns => refills::losses_during_full_runs(load).boxed_local(),
             Self::LossesInAnOutage => refills::losses_in_an_outage(load).boxed_local(),
+            Self::ReturnDuringRefill => refills::return_during_refill(load).boxed_local(),
             Self::UndoneResults => repairs::undone_results(load).boxed_local(),
         }
     }

@@ -41,6 +41,7 @@ impl Scenario {
             Self::FullStore | Self::FullLogs | Self::FullWorkers => return small_disks::setup(rng),
             Self::LossesDuringFullRuns => return refills::setup_for_full_runs(rng),
             Self::LossesInAnOutage => return refills::setup_for_an_outage(rng),
+            Self::ReturnDuringRefill => return refills::setup_with_a_spare(rng),
             Self::DeposedLeader => return deposed_leader::setup(rng),
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses

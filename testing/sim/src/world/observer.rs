@@ -44,7 +44,10 @@ pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
 pub type Coverage = BTreeMap<&'static str, u64>;
 
 /// The names of the events in nodes' logs that tell of something which nothing else shows.
-const COUNTED_EVENTS: [&str; 10] = [
+const COUNTED_EVENTS: [&str; 13] = [
+    "repairs",
+    "workers that came back with their shares",
+    "workers that came back too late",
     "repairs awaited",
     "shares that stand-ins loaded",
     "shares that were shared out",

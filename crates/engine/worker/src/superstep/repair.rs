@@ -3,6 +3,9 @@
 //! A repair ends a term wherever its workers are. The *stable* superstep is the last that all survivors have staged.
 //! Nobody changes its graph after staging until everybody has staged, so each survivor either has that superstep
 //! staged or is within the next, which it undoes. Only a staged superstep is ever shown, so none that was shown is undone.
+//!
+//! A worker that was replaced while it was frozen or cut off may be called back. It has no say in which superstep is
+//! stable, since the others may have settled that meanwhile. If it has that one it is a survivor, and otherwise a stand-in.
 
 use std::sync::Arc;
 
@@ -14,7 +17,8 @@ use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::results::{Proof, Summary, Traffic};
+use tidewater_protocol::messages::KeptShare;
+use tidewater_protocol::results::{Summary, Traffic};
 use tidewater_publish::Published;
 use tidewater_shard::migrate::Moves;
 
@@ -92,29 +96,36 @@ impl Driver<'_> {
         self.settled.is_some() && self.peers.epoch().can_refill()
     }
 
-    /// Tells the coordinators why it cannot go on, and keeps its graph until they order a repair or a new epoch.
-    pub(super) async fn await_repair(&mut self, error: &EpochError) -> (Arc<Epoch>, ControlState) {
-        tracing::info!(name: "repairs awaited", "waiting for a repair: {error}");
-        self.stop_leading();
-        self.worker.status.ask_for_repair(self.peers.epoch(), error);
+    /// Keeps its graph until the coordinators order a repair that names it, or something else.
+    pub(super) async fn await_repair(&mut self) -> (Arc<Epoch>, ControlState) {
+        self.stop();
         self.core.serving(self.worker.status.next_repair()).await
     }
 
-    fn stop_leading(&mut self) {
+    /// Stops leading, and tells the coordinators what it has.
+    fn stop(&mut self) -> KeptShare {
         self.leader = None;
         self.worker.leader_requests.open_for(None);
+        let [staged, settled] = [&self.staged, &self.settled].map(|it| it.as_ref().map(|it| it.results.proof()));
+        let kept = KeptShare { rank: self.peers.rank(), staged, settled };
+        self.worker.status.note_kept(Some(kept));
+        kept
     }
 
     /// Begins the term of a repair. Another repair may drop this future too, at any await.
     pub(super) async fn repair(&mut self, epoch: &Arc<Epoch>, control: ControlState) -> Result<(), EpochError> {
         let mut timer = PhaseTimer::start_aloud(&self.worker.host.runtime, "a repair");
-        self.stop_leading();
+        let (kept, is_joining) = (self.stop(), control.replica(epoch.replica).is_joining(&self.worker.config.member));
+        if is_joining {
+            // The leader counts them already, or is about to.
+            self.peers.forget_bytes_sent();
+        }
         self.completing = None;
         self.waves = Waves::new(None);
         self.checkpointer = Checkpointer::new(self.peers);
         self.enter_term(epoch);
 
-        let survivors = self.agree_on_stable().await?;
+        let survivors = self.agree_on_stable(kept, is_joining).await?;
         let (stable, tasks) = self.assign_shares(&survivors).await?;
         self.settled.iter().for_each(|settled| self.publisher.go_back_to(&settled.results));
         self.tell_parts_of_term();
@@ -136,30 +147,38 @@ impl Driver<'_> {
             self.core.serving(leader.resume(summary, before.term.number, *log_checksum)).await?;
             timer.end("log");
         }
+        self.worker.status.note_kept(None);
         timer.log_repair(epoch, summary.stamp.superstep, adopted.len());
         Ok(())
     }
 
     /// Agrees with the others on the stable superstep, and settles it or gives up what came after it. Returns the
     /// *survivors*, who have that superstep. Any other worker is left with nothing.
-    async fn agree_on_stable(&mut self) -> Result<Vec<Rank>, EpochError> {
-        let own = [&self.staged, &self.settled].map(|it| it.as_ref().map(|it| it.results.proof()));
+    async fn agree_on_stable(&mut self, own: KeptShare, is_joining: bool) -> Result<Vec<Rank>, EpochError> {
         let mut outbox = Outbox::default();
-        outbox.broadcast(Channel::Plan, &own);
+        outbox.broadcast(Channel::Plan, &(own, is_joining));
         let inbox = self.core.serving(self.peers.exchange(outbox)).await?;
-        let all: Vec<(Rank, [Option<Proof>; 2])> = inbox.items(Channel::Plan).try_collect()?;
-        let agreed = all.iter().filter_map(|(_, [staged, settled])| staged.or(*settled)).min().ok_or(UNRECORDED)?;
+        let all: Vec<(KeptShare, bool)> = inbox.items(Channel::Plan).map_ok(|(_, told)| told).try_collect()?;
+        let deciding = all.iter().filter(|(_, is_joining)| !is_joining).map(|&(share, _)| share);
+        let agreed = KeptShare::stable(deciding).ok_or(UNRECORDED)?;
 
-        if own[0] == Some(agreed) {
+        match own.has(agreed) {
+            _ if !is_joining || own.settled.is_none() => {}
+            true => {
+                tracing::info!(name: "workers that came back with their shares", "going on with the share in memory")
+            }
+            false => tracing::info!(name: "workers that came back too late", "the share in memory is out of date"),
+        }
+        if own.staged == Some(agreed) {
             self.settle();
-        } else if own[1] == Some(agreed) {
+        } else if own.settled == Some(agreed) {
             // The core undoes later, while the lost shares are being loaded.
             self.staged = None;
         } else {
             (self.staged, self.settled, self.tails) = Default::default();
             (self.core, self.saved_sequencer) = (self.worker.cores.empty(self.peers), Default::default());
         }
-        Ok(all.iter().filter(|(_, proofs)| proofs.contains(&Some(agreed))).map(|&(rank, _)| rank).sorted().collect())
+        Ok(all.iter().filter(|(share, _)| share.has(agreed)).map(|(share, _)| share.rank).sorted().collect())
     }
 
     /// Sends every bucket of results to the holders that lack it, and returns what the publisher is to take over. The

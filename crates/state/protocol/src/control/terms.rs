@@ -46,12 +46,16 @@ impl ReplicaState {
     }
 
     /// Whether a coordinator must tell a worker of the newest epoch, or of its present members. A worker that is at
-    /// work in an epoch hears of its terms from the leader, unless a repair begins them.
+    /// work in an epoch hears of its terms from the leader, unless a repair begins them. One that a repair has left out
+    /// is told again when that has ended, if it has kept its share meanwhile.
     pub fn is_news_to(&self, worker: &Heartbeat) -> bool {
         let Some(epoch) = &self.epoch else { return false };
         let is_unled =
             || epoch.term.is_repair() || self.is_joining(&worker.member) || !self.members().contains(&worker.member);
+        let keeps_in_vain =
+            || worker.term.kept.is_some() && !self.is_repairing() && !self.members().contains(&worker.member);
         epoch.number > worker.epoch
+            || (epoch.number == worker.epoch && epoch.term.number >= worker.term.number && keeps_in_vain())
             || (epoch.replica != worker.replica && self.is_joining(&worker.member))
             || (epoch.number == worker.epoch && epoch.term.members_since > worker.term.number && is_unled())
     }

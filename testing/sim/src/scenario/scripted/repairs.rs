@@ -269,7 +269,7 @@ pub(super) async fn aim(cluster: &Cluster, rng: &mut Rng) {
     cluster.world.within(A_WHILE / 8, cluster.world.activity(rng.usize(..most))).await;
 }
 
-async fn await_repair(cluster: &Cluster) {
+pub(super) async fn await_repair(cluster: &Cluster) {
     let last_repair = || cluster.control().newest_epoch().map(|epoch| epoch.term.last_repair);
     let before = last_repair();
     while last_repair() == before {

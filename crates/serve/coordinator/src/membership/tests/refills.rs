@@ -1,6 +1,8 @@
 //! Who takes a lost worker's rank, with one replica and with two.
 
 use tidewater_protocol::control::Arrival;
+use tidewater_protocol::messages::KeptShare;
+use tidewater_protocol::results::Proof;
 
 use super::*;
 
@@ -11,6 +13,8 @@ struct Refilling {
     heard: String,
     /// Whether repairs and resizes complete a superstep at once.
     are_terms_quick: bool,
+    /// The workers of the last new epoch that was asked for.
+    claimed: String,
 }
 
 impl Refilling {
@@ -33,7 +37,7 @@ impl Refilling {
         }
         scene.state = ControlState::default().assuming_replicas(states);
         let heard = format!("{names}{idle}{}", if replicas > 1 { "wxyz" } else { "" });
-        let mut refilling = Self { scene, heard, are_terms_quick: true };
+        let mut refilling = Self { scene, heard, are_terms_quick: true, claimed: String::new() };
         assert!(refilling.run(5.0).is_empty());
         refilling
     }
@@ -53,6 +57,15 @@ impl Refilling {
         self.scene.state = std::mem::take(&mut self.scene.state).assuming_replicas(states);
         assert!(self.run(1.0).is_empty());
         self
+    }
+
+    /// Has workers say that they have stopped with their first ranks' shares, at this superstep.
+    fn keep(&mut self, names: &str, superstep: u64) {
+        for name in names.chars() {
+            let settled = Some(Proof { epoch: 1, term: 0, superstep });
+            let rank = "abcdef".find(name).unwrap();
+            self.scene.worker(name).term.kept = Some(KeptShare { rank, staged: None, settled });
+        }
     }
 
     fn silence(&mut self, names: &str) {
@@ -78,7 +91,10 @@ impl Refilling {
                     assert_eq!(state.replica(0).term_number(), term, "the control log takes what is proposed");
                     outcomes.extend(is_repair.then(|| self.ranks()));
                 }
-                Decision::Claim { reason, .. } => return [outcomes, vec![reason]].concat(),
+                Decision::Claim { reason, members } => {
+                    self.claimed = members.iter().map(|member| &*member.name).collect();
+                    return [outcomes, vec![reason]].concat();
+                }
                 other => panic!("{other:?}"),
             }
             if self.are_terms_quick {
@@ -209,6 +225,40 @@ fn a_large_replica_waits_for_a_lost_worker_as_long_as_it_would_take_to_do_withou
     assert_eq!(refilling.run(3.0), ["aScd"]);
 }
 
+/// The same while replica 0 is loading the graph.
+fn recovering(replicas: usize, spares: &str) -> Refilling {
+    let mut refilling = large(replicas, spares);
+    let mut states = refilling.scene.state.replicas().to_vec();
+    (states[0].declarations, states[0].met) = (0, 0);
+    refilling.scene.state = std::mem::take(&mut refilling.scene.state).assuming_replicas(states);
+    assert!(refilling.run(1.0).is_empty());
+    refilling
+}
+
+#[test]
+fn a_recovery_that_has_given_up_for_a_loss_begins_again_at_once_if_a_spare_stands_by() {
+    for replicas in [1, 2] {
+        let mut refilling = recovering(replicas, "S");
+        refilling.silence("b");
+        assert!(refilling.run(12.0).is_empty(), "it would go on if b woke");
+        refilling.scene.give_up('a', Some('b'), false);
+        (refilling.scene.worker('a').epoch, refilling.scene.worker('a').term.can_refill) = (1, false);
+        assert_eq!(refilling.run(1.0), ["b is silent"]);
+        assert_eq!(refilling.claimed, "Sacd");
+    }
+}
+
+#[test]
+fn with_nobody_serving_a_recovery_waits_for_a_lost_worker_as_long_as_it_would_be_slower_without_it() {
+    for (is_back, claimed) in [(true, "abcd"), (false, "acd")] {
+        let mut refilling = recovering(1, "");
+        refilling.silence("b");
+        assert!(refilling.run(90.0).is_empty(), "three workers would take 400 s, and four 300");
+        refilling.restart(if is_back { "b" } else { "" });
+        assert_eq!((refilling.run(15.0).len(), &*refilling.claimed), (1, claimed));
+    }
+}
+
 #[test]
 fn peers_that_have_stopped_for_a_frozen_worker_go_on_with_it_when_it_wakes() {
     let mut refilling = large(2, "");
@@ -247,6 +297,32 @@ fn a_loss_during_a_refill_leaves_its_stand_in_at_its_rank_and_a_return_does_not_
     assert!(refilling.run(600.0).is_empty());
     refilling.silence("S");
     assert_eq!(refilling.run(3.0), ["abcdTf"]);
+}
+
+#[test]
+fn workers_that_wake_before_their_stand_ins_are_ready_go_on_once_all_have_the_survivors_superstep() {
+    for (replicas, superstep, outcome) in [(1, 7, &["abcdef"][..]), (2, 7, &["abcdef"]), (2, 6, &[])] {
+        let mut refilling = Refilling::new(replicas, "ab cd ef", "ST");
+        refilling.are_terms_quick = false;
+        refilling.silence("cd");
+        assert_eq!(refilling.run(3.0), ["abSTef"]);
+        refilling.keep("abcef", 7);
+        refilling.heard.push('c');
+        assert!(refilling.run(20.0).is_empty(), "T would have to begin again");
+        refilling.keep("d", superstep);
+        refilling.heard.push('d');
+        assert_eq!(refilling.run(60.0), outcome);
+    }
+}
+
+#[test]
+fn a_worker_that_was_replaced_for_being_slow_is_not_called_back_when_it_looks_well_at_rest() {
+    let mut refilling = Refilling::new(2, "a b c d", "S");
+    (refilling.are_terms_quick, refilling.scene.worker('c').checks.processor) = (false, SLOW);
+    assert_eq!(refilling.run(60.0), ["abSd"]);
+    refilling.keep("abcd", 7);
+    refilling.scene.worker('c').checks.processor = QUICK;
+    assert!(refilling.run(120.0).is_empty());
 }
 
 #[test]
