@@ -14,13 +14,17 @@ pub(crate) fn with_silent(pool: &WorkerPool, roster: &Roster, workers: usize) ->
     let (reload, whole) = (pool.reload_time(workers), roster.members().len().min(roster.wanted()));
     let (is_short, is_minority) = (workers < whole, workers * 2 < whole);
     let wait = match roster.is_covered() {
+        _ if !is_short && roster.has_lost_graph() => Duration::ZERO,
         // Without a `memory_limit`, nothing else says that they could not hold it.
         true if is_minority && reload >= LONG_RELOAD => return Duration::MAX,
         true if is_short => reload,
         true => reload / 4,
         false if is_minority => reload / 2,
-        // Readers are waiting too, and have been for the failure timeout.
-        false => (reload / 10).saturating_sub(pool.detector().failure_timeout()),
+        // Readers are waiting too, and have been for the failure timeout. They would wait for fewer workers to be slower.
+        false => {
+            let slowing = reload.saturating_sub(pool.reload_time(whole));
+            slowing.clamp(reload / 10, reload / 2).saturating_sub(pool.detector().failure_timeout())
+        }
     };
     wait.min(WAIT_MAX)
 }

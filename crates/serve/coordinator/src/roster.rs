@@ -214,6 +214,12 @@ impl<'a> Roster<'a> {
         self.state.replica_numbers().any(|other| other != self.pool.replica() && serves(other))
     }
 
+    /// Whether a member has given the epoch up without keeping its graph, so that no silent one's return would save it.
+    pub(crate) fn has_lost_graph(&self) -> bool {
+        let is_holding_on = |name: &str| self.pool.detector().latest(name).is_some_and(|it| it.term.can_refill);
+        self.pool.troubles(self.state.replica(self.pool.replica())).any(|(member, _)| !is_holding_on(&member.name))
+    }
+
     /// Whether the present epoch has more stand-ins than it needs, and `chosen` would do.
     pub(crate) fn has_surplus_over(&self, chosen: &[Member]) -> bool {
         (self.wanted()..self.members().len()).contains(&chosen.len())

@@ -244,7 +244,7 @@ fn a_recovery_that_has_given_up_for_a_loss_begins_again_at_once_if_a_spare_stand
         refilling.scene.give_up('a', Some('b'), false);
         (refilling.scene.worker('a').epoch, refilling.scene.worker('a').term.can_refill) = (1, false);
         assert_eq!(refilling.run(1.0), ["b is silent"]);
-        assert_eq!(refilling.claimed, "Sacd");
+        assert_eq!(refilling.claimed, "acdS");
     }
 }
 
