@@ -59,7 +59,9 @@ struct Gateway {
     idle: Vec<(Connection, Duration)>,
     under_way: usize,
     opening: usize,
-    /// Reads that another gateway has refused.
+    /// When it last answered, or had nothing to answer.
+    heard_at: Duration,
+    /// Reads that another gateway has refused, or has fallen silent with.
     retries: VecDeque<Rc<Read>>,
     avoided_until: Duration,
     /// After a failure, no connection is opened until then.
@@ -107,10 +109,15 @@ impl Balancer {
                 state.finish(read, None);
             } else if read.is_older(LATENESS, now) && !read.is_finished.get() && !read.is_repeated.get() {
                 let other = state.choose(now, |number, gateway| read.is_new_to(number) && gateway.has_room(now));
-                // A hedge is extra load, which a gateway with a backlog can do without.
+                // A hedge is extra load, which a gateway with a backlog can do without. A read that is stranded is not.
                 if let Some(other) = other.filter(|_| state.timely.is_empty() && state.late.is_empty()) {
                     read.repeat();
                     self.send(state, other, Rc::clone(read));
+                } else if read.first_gateway.get().is_some_and(|first| state.gateways[first].is_silent(now))
+                    && let Some(other) = state.choose(now, |_, gateway| !gateway.is_silent(now))
+                {
+                    read.repeat();
+                    state.gateways[other].retries.push_back(Rc::clone(read));
                 }
             }
             !read.is_finished.get()
@@ -148,6 +155,9 @@ impl Balancer {
     fn send(self: &Rc<Self>, state: &mut State, number: usize, read: Rc<Read>) {
         let (gateway, now) = (&mut state.gateways[number], self.readers.state.now());
         let idle = gateway.idle.pop().filter(|&(_, used_at)| now < used_at + IDLE_LIMIT);
+        if gateway.under_way == 0 {
+            gateway.heard_at = now;
+        }
         gateway.under_way += 1;
         gateway.opening += usize::from(idle.is_none());
         spawn_local(Rc::clone(self).attempt(number, idle.map(|(connection, _)| connection), read));
@@ -174,6 +184,7 @@ impl Balancer {
         gateway.under_way -= 1;
         let stamp = match exchanged {
             Ok((connection, Outcome { stamp, is_closing })) => {
+                gateway.heard_at = now;
                 gateway.idle.extend((!is_closing).then_some((connection, now)));
                 stamp
             }
@@ -194,7 +205,10 @@ impl State {
         let count = self.gateways.len();
         self.next = (self.next + 1) % count;
         let numbers = (self.next..count).chain(0..self.next).filter(|&number| may_take(number, &self.gateways[number]));
-        numbers.min_by_key(|&number| (self.gateways[number].avoided_until > now, self.gateways[number].under_way))
+        numbers.min_by_key(|&number| {
+            let gateway = &self.gateways[number];
+            (gateway.is_silent(now), gateway.avoided_until > now, gateway.under_way)
+        })
     }
 
     /// Ends one attempt at a read. After a refusal or a failure, a second gateway is asked.
@@ -224,6 +238,10 @@ impl State {
 }
 
 impl Gateway {
+    fn is_silent(&self, now: Duration) -> bool {
+        self.under_way > 0 && now >= self.heard_at + LATENESS
+    }
+
     fn has_room(&self, now: Duration) -> bool {
         let may_open = self.under_way < CONNECTIONS_MAX && self.opening < OPENING_MAX && now >= self.is_down_until;
         !self.idle.is_empty() || may_open

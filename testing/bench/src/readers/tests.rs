@@ -103,3 +103,29 @@ async fn a_stall_that_outlasts_its_reads_costs_no_connection_and_those_reads_are
     assert!(count == 7000 && misses < count && connections <= 96, "{misses} missed, on {connections} connections");
     assert!(requests.len() <= 7000 - 500 + 96 && requests.iter().all(|&(_, is_screening)| is_screening));
 }
+
+#[tokio::test]
+async fn reads_that_a_silent_gateway_has_taken_go_to_another_even_during_a_backlog() {
+    let (silent, unasked) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicU64::new(10)));
+    let noted = unasked.clone();
+    let running = gateway(move |line| {
+        noted.fetch_sub(line.contains("/screen/").into(), Ordering::Relaxed);
+        1
+    });
+    let state = session(&[url_of(&silent), running]);
+    let endpoints = state.client().urls().map(|url| Endpoint::new(url, &Default::default()).unwrap()).collect();
+    let reads =
+        |count, is_screening| vec![ScheduledRead { due: state.now(), id: 1, has_floor: false, is_screening }; count];
+    let scene = async {
+        let balancer = Balancer::new(Readers::new(&state), endpoints);
+        balancer.add(reads(10, true));
+        while unasked.load(Ordering::Relaxed) > 0 {
+            // More than can be sent at once.
+            balancer.add(reads(200, false));
+            balancer.sweep();
+            assert_eq!(state.recorder().progress.unanswered_reads, 0);
+            sleep(SWEEP_INTERVAL * 10).await;
+        }
+    };
+    LocalSet::new().run_until(scene).await;
+}
