@@ -145,8 +145,11 @@ pub(crate) mod write_backlog {
     pub(crate) const BEHIND: Duration = Duration::from_secs(1);
     /// Their pace is taken over so long.
     pub(crate) const PACE_SPAN: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
-    /// After so long without one, it is no longer known.
+    /// They stand still after so long without one, or so many times as long as the quickest of the last few took.
     pub(crate) const STALL: Duration = Duration::from_secs(5);
+    pub(crate) const STALL_SUPERSTEPS: u32 = 4;
+    /// What a stall has left waiting must be worked off with at least one part in so many of the supersteps' pace.
+    pub(crate) const CATCHING_UP_PARTS: u64 = 10;
 }
 
 pub(crate) mod write_outcomes {

@@ -252,12 +252,12 @@ pub const DESCRIPTION_AGE_MAX: Duration = Duration::from_secs(5);
 /// About what a row of a chunk takes on a disk.
 pub const STORED_ROW_BYTES: u64 = 10;
 
-/// A stream's writes are refused once the supersteps need this long for those that wait, or have stood still as long.
+/// A stream's writes are refused once the supersteps need this long for those that wait, beyond what a stall has left.
 pub const DRAIN_MAX: Duration = Duration::from_secs(30);
 /// An import's are refused sooner.
 pub const IMPORT_DRAIN_MAX: Duration = Duration::from_secs(5);
-/// The batches of one gateway that may wait, in bytes of the log.
-pub const LAG_BYTES_MAX: u64 = 1 << 30;
+/// The batches of one gateway that may wait, in bytes of the log. That is about 20 minutes of 200,000 calls a second.
+pub const LAG_BYTES_MAX: u64 = 8 << 30;
 /// So many imported rows may wait in any cluster.
 pub const LAG_ROWS_MIN: u64 = 16_000_000;
 /// A gateway counts the room that others' writes take once they have waited about this long for a superstep.

@@ -1,6 +1,7 @@
 //! More comes in than the cluster can take.
 
 use std::fmt::Write;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use tidewater_checker::Plan;
@@ -15,14 +16,18 @@ use crate::site::CoreShare;
 const BATCH: u64 = 10_000;
 
 #[test]
-fn writes_get_429_while_supersteps_lag() {
+fn writes_are_taken_through_a_stall_that_outlasts_what_supersteps_may_lag() {
     let fixture = Fixture::start(&["--workers=2"]);
     let workers = ["worker-0", "worker-1"].map(|name| fixture.node(name));
     workers.iter().for_each(Node::freeze);
-    // The check of refusals holds each one to its Retry-After.
-    wait_for("a 429", || (fixture.progress().throttled > 0).then_some(()));
+    fixture.endure(20);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(32) {
+        fixture.endure(20);
+    }
     workers.iter().for_each(Node::thaw);
     fixture.carry_on("thawing every worker");
+    assert_eq!(fixture.progress().throttled, 0);
     fixture.assert_promises_held();
 }
 

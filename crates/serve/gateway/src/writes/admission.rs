@@ -1,7 +1,8 @@
 //! Whether supersteps are keeping up well enough to take a write.
 //!
 //! The log takes updates faster than supersteps apply them, so something must push back. That goes by the time which they
-//! need for all that is waiting: imports are refused first, then streams, and flags never.
+//! need for all that is waiting: imports are refused first, then streams, and flags never. A stall is no reason
+//! to refuse a stream, whose sender may have nowhere to keep it.
 //!
 //! A gateway also bounds what it has acknowledged itself. An import may run much further ahead than batches, so the two are
 //! counted apart.
@@ -63,16 +64,17 @@ impl Admission {
     pub fn admit(&self, kind: Kind, urgency: Urgency, drain: Drain, now: Instant) -> Result<(), Refusal> {
         let (needed, allowed) = match (urgency, drain) {
             (Urgency::Flags, _) => return Ok(()),
-            (Urgency::Import, Drain::In(time)) => (time, IMPORT_DRAIN_MAX),
-            // The supersteps may be waiting for this very import.
-            (_, Drain::Unmeasured(_)) if matches!(kind, Kind::Import) => (Duration::ZERO, DRAIN_MAX),
-            (_, Drain::In(time) | Drain::Unmeasured(time)) => (time, DRAIN_MAX),
+            (Urgency::Import, Drain::In(time) | Drain::AfterStall { all: time, .. }) => (time, IMPORT_DRAIN_MAX),
+            (Urgency::Stream, Drain::In(time) | Drain::AfterStall { unexcused: time, .. }) => (time, DRAIN_MAX),
+            // Not a chunk, since the supersteps may be waiting for that very import.
+            (Urgency::Import, Drain::Unmeasured(time)) if matches!(kind, Kind::Batch) => (time, DRAIN_MAX),
+            (_, Drain::Unmeasured(_)) => (Duration::ZERO, DRAIN_MAX),
         };
         if let Some(excess) = needed.checked_sub(allowed).filter(|excess| !excess.is_zero()) {
             let (needed, allowed) = (needed.as_secs(), allowed.as_secs());
             let refusal = Refusal::busy(format!("supersteps are {needed} s behind, and this write allows {allowed} s"));
             // Nobody knows when a stall will end.
-            let wait = if matches!(drain, Drain::In(_)) { excess.min(DRAIN_MAX).as_secs() as u16 } else { 0 };
+            let wait = if matches!(drain, Drain::Unmeasured(_)) { 0 } else { excess.min(DRAIN_MAX).as_secs() as u16 };
             return Err(Refusal { retry_after: wait + 1, ..refusal });
         }
         let [batches, imports] = &self.backlogs;
@@ -175,7 +177,9 @@ mod tests {
         assert_eq!(waits(&admission, Drain::In(seconds(12))), [8, 8, 0, 0]);
         assert_eq!(waits(&admission, Drain::In(seconds(40))), [31, 31, 11, 0]);
         assert_eq!(waits(&admission, Drain::Unmeasured(seconds(30))), [0, 0, 0, 0]);
-        assert_eq!(waits(&admission, Drain::Unmeasured(seconds(31))), [0, 1, 1, 0]);
+        assert_eq!(waits(&admission, Drain::Unmeasured(seconds(31))), [0, 1, 0, 0]);
+        let after_stall = |unexcused| Drain::AfterStall { all: seconds(200), unexcused: seconds(unexcused) };
+        assert_eq!([30, 40].map(|it| waits(&admission, after_stall(it))), [[31, 31, 0, 0], [31, 31, 11, 0]]);
         admission.acknowledged(Kind::Import, 1, u64::MAX, 0, now);
         assert_eq!(waits(&admission, Drain::Unmeasured(Duration::ZERO)), [1, 1, 1, 0]);
     }
