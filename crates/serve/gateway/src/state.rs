@@ -111,12 +111,12 @@ impl GatewayState {
         };
         let reader = &frontend.reader;
         tokio::select! {
-            failure = reader.control().failure() => failure,
+            failure = reader.control().failure() => frontend.writer.explain(failure),
             never = self.0.timeline.follow(&self.0.cluster, &frontend) => match never {},
             never = self.0.security.audit().keep_writing_outcomes(reader) => match never {},
             never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
-            Err(failure) = frontend.ensure_window_end() => failure,
+            Err(failure) = frontend.ensure_window_end() => frontend.writer.explain(failure),
             never = self.0.metrics.census.keep_taking(&self.0.cluster, &self.0.scorers, self.numbering()) => match never {},
             never = self.0.writes.keep_counting() => match never {},
             never = self.clean_up(reader) => match never {},

@@ -180,7 +180,12 @@ impl Control {
             Ok(position) => LogError::Untrustworthy(format!("it has given out position {position} again")),
             Err(error) => error,
         };
-        Err(self.view.update(|view| view.failure.insert(error.into()).clone()))
+        Err(self.fail(error))
+    }
+
+    /// Gives this view up, since the log is not what it has read.
+    pub(crate) fn fail(&self, error: LogError) -> ControlError {
+        self.view.update(|view| view.failure.insert(error.into()).clone())
     }
 
     /// A handle whose order fails unless `is_current` accepts the [revision](ControlState::orders_revision). Each order's

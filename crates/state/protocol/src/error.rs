@@ -131,6 +131,8 @@ pub enum ControlError {
     Format(#[from] FormatError),
     #[error("another order has come in between, so this one was not carried out")]
     Overtaken,
+    #[error("the logs that this node was started on have been exchanged for others, and it has not relied on them")]
+    Exchanged,
 }
 
 /// Why a list of programs cannot be run.

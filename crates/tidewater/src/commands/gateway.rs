@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
 use tidewater_node as node;
-use tidewater_process::supervisor::stop_requested;
+use tidewater_process::supervisor::{start_again, stop_requested};
 
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -56,6 +56,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
         error = gateway.serve(listener, Box::pin(admission.notified())) => match error {
             // It was frozen for so long that the log moved on without it. A new process starts from a snapshot.
             ControlError::Log(LogError::Trimmed(_)) => Err(error.into()),
+            ControlError::Exchanged => Err(start_again(error)),
             _ => Err(fatal(error)),
         },
         Err(error) = checking => Err(error),

@@ -211,6 +211,31 @@ async fn logs_that_went_back_on_every_seat_take_no_write_without_the_store_and_a
 }
 
 #[tokio::test]
+async fn a_gateway_that_was_started_on_logs_that_went_back_takes_writes_once_the_newer_ones_are_back() {
+    let cluster = ByHand::new();
+    let nodes = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 0).await;
+    drop(nodes);
+    let go_back = cluster.save(&["log"]);
+    let nodes = cluster.start_all();
+    let position = cluster.anchor_flag(100).await;
+    drop(nodes);
+
+    copy(&cluster.path("log"), &cluster.path("newer-log"));
+    go_back();
+    let [first, second, _gateway, _worker] = cluster.start_all();
+    cluster.await_health(ROLLED_BACK).await;
+    drop([first, second]);
+
+    fs::remove_dir_all(cluster.path("log")).unwrap();
+    fs::rename(cluster.path("newer-log"), cluster.path("log")).unwrap();
+    let _coordinators = [cluster.coordinator(0), cluster.coordinator(1)];
+    assert!(cluster.must_flag(0, 101).await > position);
+    cluster.site.client().status(Wanted::including(position + 1)).await.unwrap();
+    assert_eq!(cluster.request(0, "/v1/subscribers/100", None).await.0, StatusCode::OK);
+}
+
+#[tokio::test]
 async fn the_last_write_outlives_a_seat_and_the_store_going_back_and_the_loss_of_the_workers_disk() {
     let cluster = ByHand::new();
     let nodes = cluster.start_all();

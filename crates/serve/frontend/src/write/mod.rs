@@ -86,6 +86,11 @@ impl Writer {
         self.0.check.doubt() == Some(Doubt::Foreign)
     }
 
+    /// See [`LogCheck::explain`].
+    pub fn explain(&self, failure: ControlError) -> ControlError {
+        self.0.check.explain(failure)
+    }
+
     /// Fails unless the control log is known to be the cluster's. An order in any other would be lost.
     pub async fn ensure_own_control_log(&self) -> Result<(), LogError> {
         self.0.check.await_own(CHECK_LIMIT).await

@@ -40,6 +40,8 @@ struct Known {
     verdict: Result<(), Doubt>,
     /// Whether the control log was the cluster's when a coordinator last said.
     is_own: Option<bool>,
+    /// Whether they have ever said that the logs are sound. Until then this node has acknowledged nothing.
+    was_confirmed: bool,
     /// A log that has this write has all of this gateway's earlier ones.
     last_write: Option<Anchors>,
 }
@@ -47,12 +49,15 @@ struct Known {
 impl LogCheck {
     /// Begins to ask, and doubts the logs until it has an answer.
     pub fn start(control: &Control) -> Self {
-        Self::from(control, Known { verdict: Err(Doubt::Unconfirmed), is_own: None, last_write: None })
+        Self::from(
+            control,
+            Known { verdict: Err(Doubt::Unconfirmed), is_own: None, was_confirmed: false, last_write: None },
+        )
     }
 
     /// The same for a leader, whose epoch a coordinator has just claimed in these logs.
     pub fn trusting(control: &Control) -> Self {
-        Self::from(control, Known { verdict: Ok(()), is_own: Some(true), last_write: None })
+        Self::from(control, Known { verdict: Ok(()), is_own: Some(true), was_confirmed: true, last_write: None })
     }
 
     fn from(control: &Control, known: Known) -> Self {
@@ -67,6 +72,17 @@ impl LogCheck {
     pub fn doubt(&self) -> Option<Doubt> {
         let halt = self.control.read(|state| Some(Doubt::Closed(state.lost_writes().halt()?.reason.clone())));
         self.known.with(|known| known.verdict.clone().err()).max(halt)
+    }
+
+    /// Tells a log that has changed before it was ever confirmed, as when the newer disks are put back, from one that was
+    /// relied on. Only after the latter does this node know something that a new start would forget.
+    pub fn explain(&self, failure: ControlError) -> ControlError {
+        match failure {
+            ControlError::Log(LogError::Untrustworthy(_)) if !self.known.with(|known| known.was_confirmed) => {
+                ControlError::Exchanged
+            }
+            _ => failure,
+        }
     }
 
     /// Waits, through any outage, until the coordinators' last word is that the logs are sound.
@@ -143,6 +159,13 @@ async fn keep_asking(control: &Control, known: &Watched<Known>) -> Result<(), Co
             Err(Doubt::Unconfirmed) => host.runtime.sleep(RETRY_PAUSE).await,
             Err(_) => host.runtime.sleep(PATIENCE).await,
         }
+        // A node that has been given a copy of the logs still finds its record there, and goes on saying so.
+        if verdict == Err(Doubt::Foreign)
+            && !known.with(|known| known.was_confirmed)
+            && host.runtime.within(CALL_LIMIT, read.is_in(&*host.control)).await == Some(Ok(false))
+        {
+            return Err(control.fail(LogError::Untrustworthy(format!("it has changed at position {}", read.position))));
+        }
         if verdict == Err(Doubt::TooOld) {
             read = control.greet().await?;
         } else if is_own == Some(true) {
@@ -156,6 +179,7 @@ impl Known {
         if *verdict == Err(Doubt::Foreign) && self.verdict != *verdict {
             tracing::error!("{}", Doubt::Foreign);
         }
+        self.was_confirmed |= verdict.is_ok();
         self.is_own = match verdict {
             Ok(()) | Err(Doubt::Closed(_)) => Some(true),
             Err(Doubt::Foreign | Doubt::WentBack(_)) => Some(false),

@@ -11,7 +11,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
-pub use process::{OwnBinary, spawn, stdin_closed, stop, stop_requested};
+pub use process::{OwnBinary, spawn, start_again, stdin_closed, stop, stop_requested};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

@@ -1,7 +1,7 @@
 //! Starting and stopping processes, and being stopped.
 
 use std::io;
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::time::Duration;
@@ -32,6 +32,13 @@ impl OwnBinary {
         }
         command
     }
+}
+
+/// Runs this process's command again in its place, so that it needs no supervisor for that. It returns only if that fails.
+pub fn start_again(reason: impl std::fmt::Display) -> anyhow::Error {
+    tracing::warn!("starting again: {reason}");
+    let failure = std::env::current_exe().map(|own| Command::new(own).args(std::env::args_os().skip(1)).exec());
+    anyhow::anyhow!("{reason}, and it cannot start itself again: {}", failure.unwrap_or_else(|error| error))
 }
 
 /// Starts listening for SIGINT and SIGTERM. The future completes at the first.
