@@ -6,13 +6,15 @@
 
 mod columns;
 mod decoder;
-mod reverse_edges;
+mod lists;
 mod writer;
 
 use tidewater_model::Mark;
 use tidewater_model::format::FormatError;
 
+pub use self::columns::next_group;
 pub use self::decoder::{BaseReader, slot_count};
+pub use self::lists::Lists;
 pub use self::writer::BaseWriter;
 pub use crate::activities::parts::{append_activity, take_activity};
 

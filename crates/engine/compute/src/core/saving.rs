@@ -78,7 +78,7 @@ impl Shape {
         Store::new(rank, self.lanes.count(), self.window)
     }
 
-    /// Reads a base. It asks for each part only once it has dropped the one before.
+    /// Reads a base. It holds only a few parts at a time.
     pub fn read(&self, parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Loading, FormatError> {
         Loading::of_base(parts, &self.lanes, self.window)
     }

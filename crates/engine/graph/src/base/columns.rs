@@ -5,10 +5,12 @@
 
 use std::collections::VecDeque;
 
+use tidewater_host::Lanes;
 use tidewater_model::format::{FormatError, append, take};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::MALFORMED;
+use crate::Slot;
 
 /// Nearly all of the gain is from coding common bytes briefly, which the quickest level does as well as any.
 const LEVEL: i32 = 1;
@@ -17,6 +19,8 @@ const BYTES_PER_NUMBER: usize = 2;
 /// The first part has the rank and the count of slots.
 const PART_NUMBERS_MIN: usize = 2;
 const PART_NUMBERS_MAX: usize = 1 << 24;
+/// A small part of what a slot takes in memory.
+const GROUP_BYTES_PER_SLOT: usize = 8;
 const COLUMNS: usize = Column::Other as usize + 1;
 
 #[derive(Clone, Copy)]
@@ -90,51 +94,95 @@ impl Writer {
     }
 }
 
-/// The parts of a base. Each is dropped once it has been read.
-pub(crate) type Parts<'a> = Box<dyn Iterator<Item = Box<dyn AsRef<[u8]> + 'a>> + 'a>;
+type Columns = [Vec<u32>; COLUMNS];
 
-pub(super) struct Reader<'a> {
-    /// What is left of the present part, last number first.
-    columns: [Vec<u32>; COLUMNS],
-    later: Parts<'a>,
-    decompressor: Decompressor<'static>,
+/// The next parts to open side by side: one for each lane, unless that is much for a base of so many slots.
+pub fn next_group<T: AsRef<[u8]>>(parts: &mut impl Iterator<Item = T>, lanes: &Lanes, slot_count: Slot) -> Vec<T> {
+    let (mut group, mut bytes) = (Vec::new(), 0);
+    while group.len() < lanes.count()
+        && bytes <= slot_count as usize * GROUP_BYTES_PER_SLOT
+        && let Some(part) = parts.next()
+    {
+        bytes += part.as_ref().len();
+        group.push(part);
+    }
+    group
 }
 
-impl<'a> Reader<'a> {
-    pub(super) fn new(parts: Parts<'a>) -> Self {
-        Self { columns: Default::default(), later: parts, decompressor: Decompressor::default() }
+/// Each column as one run of numbers, whatever parts they are in.
+pub(super) struct Reader<Parts: Iterator> {
+    lanes: Lanes,
+    /// That of the base, once it is known.
+    pub slot_count: Slot,
+    columns: Columns,
+    taken: [usize; COLUMNS],
+    /// Nothing says which part is the last to have numbers. So those that were opened ahead are kept until they are needed.
+    ahead: VecDeque<(Parts::Item, Result<Columns, FormatError>)>,
+    later: Parts,
+}
+
+impl<Parts: Iterator<Item: AsRef<[u8]>>> Reader<Parts> {
+    pub(super) fn new(later: Parts, lanes: &Lanes) -> Self {
+        let (columns, taken, ahead) = Default::default();
+        Self { lanes: lanes.clone(), slot_count: 0, columns, taken, ahead, later }
     }
 
-    #[inline]
-    pub(super) fn take(&mut self, column: Column) -> Result<u32, FormatError> {
-        if self.columns[column as usize].is_empty() {
-            self.open_part()?;
+    /// Opens parts until a column has so many numbers that have not been taken.
+    pub(super) fn ensure(&mut self, column: Column, count: usize) -> Result<(), FormatError> {
+        while self.peek(column).len() < count {
+            if self.ahead.is_empty() {
+                let group = next_group(&mut self.later, &self.lanes, self.slot_count);
+                let bytes = Vec::from_iter(group.iter().map(AsRef::as_ref));
+                let opened = self.lanes.map(0..self.lanes.count(), |lane, _| bytes.get(lane).copied().map(open_part));
+                self.ahead.extend(group.into_iter().zip(opened.into_iter().flatten()));
+            }
+            let (_, opened) = self.ahead.pop_front().ok_or(MALFORMED)?;
+            for ((column, taken), more) in self.columns.iter_mut().zip(&mut self.taken).zip(opened?) {
+                column.drain(..std::mem::take(taken));
+                if column.is_empty() { *column = more } else { column.extend(more) }
+            }
         }
-        self.columns[column as usize].pop().ok_or(MALFORMED)
+        Ok(())
+    }
+
+    /// Those that have been opened, and not taken.
+    pub(super) fn peek(&self, column: Column) -> &[u32] {
+        &self.columns[column as usize][self.taken[column as usize]..]
+    }
+
+    /// Takes so many of those.
+    pub(super) fn skip(&mut self, column: Column, count: usize) {
+        self.taken[column as usize] += count;
+    }
+
+    pub(super) fn take(&mut self, column: Column) -> Result<u32, FormatError> {
+        self.ensure(column, 1)?;
+        let number = self.peek(column)[0];
+        self.skip(column, 1);
+        Ok(number)
     }
 
     /// The parts that follow the last number, if every number before them has been taken.
-    pub(super) fn finish(self) -> Result<Parts<'a>, FormatError> {
-        if self.columns.iter().all(Vec::is_empty) { Ok(self.later) } else { Err(MALFORMED) }
+    pub(super) fn finish(self) -> Result<impl Iterator<Item = Parts::Item>, FormatError> {
+        let is_all_taken = self.columns.iter().map(Vec::len).eq(self.taken);
+        let rest = self.ahead.into_iter().map(|(part, _)| part).chain(self.later);
+        is_all_taken.then_some(rest).ok_or(MALFORMED)
     }
+}
 
-    #[cold]
-    fn open_part(&mut self) -> Result<(), FormatError> {
-        let whole = self.later.next().ok_or(MALFORMED)?;
-        let mut part = (*whole).as_ref();
-        for column in &mut self.columns {
-            let (length, width): (usize, u32) = take(&mut part)?;
-            if !column.is_empty() || length > PART_NUMBERS_MAX || width > u32::BITS / 8 {
-                return Err(MALFORMED);
-            }
-            column.resize(length, 0);
-            for byte in 0..width {
-                let plane = self.decompressor.decompress(take(&mut part)?, length);
-                let plane = plane.ok().filter(|plane| plane.len() == length).ok_or(MALFORMED)?;
-                column.iter_mut().zip(plane).for_each(|(number, bits)| *number |= u32::from(bits) << (8 * byte));
-            }
-            column.reverse();
+fn open_part(mut part: &[u8]) -> Result<Columns, FormatError> {
+    let (mut columns, mut decompressor) = (Columns::default(), Decompressor::default());
+    for column in &mut columns {
+        let (length, width): (usize, u32) = take(&mut part)?;
+        if length > PART_NUMBERS_MAX || width > u32::BITS / 8 {
+            return Err(MALFORMED);
         }
-        if part.is_empty() { Ok(()) } else { Err(MALFORMED) }
+        *column = vec![0; length];
+        for byte in 0..width {
+            let plane = decompressor.decompress(take(&mut part)?, length);
+            let plane = plane.ok().filter(|plane| plane.len() == length).ok_or(MALFORMED)?;
+            column.iter_mut().zip(plane).for_each(|(number, bits)| *number |= u32::from(bits) << (8 * byte));
+        }
     }
+    if part.is_empty() { Ok(columns) } else { Err(MALFORMED) }
 }

@@ -1,17 +1,17 @@
-//! Making a store of a base and its deltas. One thread reads the bytes, a batch at a time, and the lanes do the rest.
+//! Making a store of a base and its deltas. The lanes read a base, a batch at a time. One thread reads a delta, and they
+//! do the rest.
 //!
 //! Damaged bytes may give an error or a wrong graph, but never a panic.
 
-use tidewater_graph::Neighbour;
-use tidewater_graph::base::{BaseReader, MALFORMED, take_activity};
+use tidewater_graph::base::{BaseReader, Lists, MALFORMED, next_group, take_activity};
 use tidewater_host::{Lanes, Post};
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::{Mark, Rank, VertexId, Window};
 
-use crate::{Counts, EdgePair, Edit, Entry, Lane, Layout, Place, Sign, Slot, Store, VertexRef, fetch};
+use crate::{Counts, EdgePair, Edit, Entry, Lane, Place, Sign, Slot, Store, VertexRef, fetch};
 
-/// So many ties, or slots, are shared out at a time.
-const BATCH_ITEMS: usize = 1 << 16;
+/// So many of a lane's slots are checked at a time.
+const BATCH_SLOTS: usize = 1 << 13;
 const AHEAD: usize = 8;
 
 /// A store that is being read from a checkpoint. Its mirrors have no lists yet.
@@ -23,20 +23,25 @@ pub struct Loading {
 }
 
 impl Loading {
-    /// Reads a base. It asks for each part only once it has dropped the one before.
+    /// Reads a base. It holds only a few parts at a time.
     pub fn of_base(
         parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
         lanes: &Lanes,
         window: Option<Window>,
     ) -> Result<Self, FormatError> {
-        let (mut reader, vertices, marks) = BaseReader::open(parts)?;
+        let (mut reader, vertices, marks) = BaseReader::open(parts.into_iter(), lanes)?;
         let store = Store::new(reader.rank(), lanes.count(), window);
         let mut loading = Self { store, lanes: lanes.clone(), expected_seal: None };
         let slots = loading.add_vertices(&vertices, &marks)?;
         drop(vertices);
-        loading.add_lists(&mut reader, &slots)?;
+        while let Some(batch) = reader.next_lists()? {
+            loading.add_lists(batch, &slots)?;
+        }
+        let (mut rest, slot_count) = (reader.finish()?, slots.len() as Slot);
         drop(slots);
-        reader.finish()?.try_for_each(|part| loading.add_activities((*part).as_ref()))?;
+        while let group @ [_, ..] = &next_group(&mut rest, lanes, slot_count)[..] {
+            loading.add_activities(&Vec::from_iter(group.iter().map(AsRef::as_ref)))?;
+        }
         Ok(loading)
     }
 
@@ -91,9 +96,9 @@ impl Loading {
         let Self { mut store, lanes, expected_seal } = self;
         let (mut counts, mut tied) = (Counts::default(), Post::new(&lanes));
         let local_count = store.layout().local(store.slot_count());
-        for first in (0..local_count).step_by(BATCH_ITEMS / 8) {
+        for first in (0..local_count).step_by(BATCH_SLOTS) {
             let found = lanes.map(tied.senders(), |number, mail| {
-                inspect(&store, number, first..first + BATCH_ITEMS / 8, |mirror, owned| {
+                inspect(&store, number, first..first + BATCH_SLOTS, |mirror, owned| {
                     mail.send(store.layout().lane_of(mirror), (mirror, owned));
                 })
             });
@@ -153,51 +158,46 @@ impl Loading {
         Ok(slots)
     }
 
-    fn add_lists(&mut self, reader: &mut BaseReader<'_>, slots: &[Slot]) -> Result<(), FormatError> {
+    fn add_lists(&mut self, batch: &[Lists], slots: &[Slot]) -> Result<(), FormatError> {
         let layout = self.store.layout();
-        let (mut batch, mut lists) = (Vec::<Neighbour>::new(), vec![Vec::new(); layout.count()]);
-        for (&slot, number) in slots.iter().zip(0..) {
-            let start = batch.len();
-            reader.read_list(number, &mut batch)?;
-            if batch.len() > start {
-                lists[layout.lane_of(slot)].push((slot, start..batch.len()));
+        self.lanes.try_each(self.store.lanes_mut(), |own, lane| {
+            let (mut lists, mut ties, mut seen) = (Vec::new(), Vec::new(), Seen::default());
+            for piece in batch {
+                let numbers = piece.numbers().filter(|&number| layout.lane_of(slots[number]) == own);
+                lists.extend(numbers.map(|number| (slots[number], piece.of(number))).filter(|it| !it.1.is_empty()));
             }
-            if batch.len() < BATCH_ITEMS && number as usize + 1 < slots.len() {
-                continue;
-            }
-            self.lanes.try_each(self.store.lanes_mut().iter_mut().zip(&mut lists), |_, (lane, lists)| {
-                let (mut ties, mut seen) = (Vec::new(), Seen::default());
-                for (index, (slot, range)) in lists.iter().cloned().enumerate() {
-                    let ahead = lists.get(index + 2).map_or(&[][..], |(_, range)| &batch[range.clone()]);
-                    ahead.iter().take(64).for_each(|it| fetch(slots.as_ptr().wrapping_add(it.other as usize)));
-                    ties.clear();
-                    ties.extend(batch[range].iter().map(|it| (slots[it.other as usize], it.edges, 0, 0)));
-                    if !lane.head(slot).is_owned() || !seen.are_distinct(ties.iter().map(|tie| tie.0)) {
-                        return Err(MALFORMED);
-                    }
-                    lane.set_ties(slot, &ties);
+            for (index, &(slot, list)) in lists.iter().enumerate() {
+                let ahead = lists.get(index + 2).map_or(&[][..], |ahead| ahead.1);
+                ahead.iter().take(64).for_each(|it| fetch(slots.as_ptr().wrapping_add(it.other as usize)));
+                ties.clear();
+                ties.extend(list.iter().map(|it| (slots[it.other as usize], it.edges, 0, 0)));
+                if !lane.head(slot).is_owned() || !seen.are_distinct(ties.iter().map(|tie| tie.0)) {
+                    return Err(MALFORMED);
                 }
-                lists.clear();
-                Ok(())
-            })?;
-            batch.clear();
-        }
-        Ok(())
+                lane.set_ties(slot, &ties);
+            }
+            Ok(())
+        })
     }
 
-    fn add_activities(&mut self, mut part: &[u8]) -> Result<(), FormatError> {
-        let layout: Layout = self.store.layout();
-        let mut by_lane = vec![Vec::<(VertexId, &[u8])>::new(); layout.count()];
-        while !part.is_empty() {
-            let (id, bytes) = take_activity(&mut part)?;
-            by_lane[layout.lane_of_id(id)].push((id, bytes));
-        }
+    /// There is at most one part for each lane.
+    fn add_activities(&mut self, parts: &[&[u8]]) -> Result<(), FormatError> {
+        let (layout, mut post) = (self.store.layout(), Post::<(VertexId, &[u8])>::new(&self.lanes));
+        self.lanes.try_each(post.senders(), |number, mail| {
+            let mut part = parts.get(number).copied().unwrap_or_default();
+            while !part.is_empty() {
+                let activity = take_activity(&mut part)?;
+                mail.send(layout.lane_of_id(activity.0), activity);
+            }
+            Ok(())
+        })?;
         self.lanes.try_each(self.store.lanes_mut(), |number, lane| {
-            let activities = &by_lane[number];
-            for (index, &(id, bytes)) in activities.iter().enumerate() {
-                activities.get(index + 2 * AHEAD).inspect(|ahead| lane.fetch_bucket(ahead.0));
-                activities.get(index + AHEAD).and_then(|ahead| lane.fetch_guess(ahead.0));
-                lane.set_stored(lane.find(id).filter(|&slot| lane.head(slot).is_owned()).ok_or(MALFORMED)?, bytes);
+            for activities in post.batches(number) {
+                for (index, &(id, bytes)) in activities.iter().enumerate() {
+                    activities.get(index + 2 * AHEAD).inspect(|ahead| lane.fetch_bucket(ahead.0));
+                    activities.get(index + AHEAD).and_then(|ahead| lane.fetch_guess(ahead.0));
+                    lane.set_stored(lane.find(id).filter(|&slot| lane.head(slot).is_owned()).ok_or(MALFORMED)?, bytes);
+                }
             }
             Ok(())
         })

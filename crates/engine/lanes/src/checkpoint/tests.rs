@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use proptest::prelude::*;
-use tidewater_graph::base::{BaseWriter, append_activity};
+use tidewater_graph::base::{BaseWriter, append_activity, take_activity};
 use tidewater_host::Lanes;
 use tidewater_model::format::{FormatError, append};
 use tidewater_model::{Edge, Mark, VertexId, Window};
@@ -235,4 +235,33 @@ fn a_base_that_could_not_be_loaded_has_no_seal() {
         encoder.seal().is_some()
     });
     assert_eq!(has_seal, [true, false, false, false]);
+}
+
+/// It has many batches, and many parts of each kind.
+#[test]
+fn a_large_base_gives_each_list_in_one_order_however_many_lanes_read_it() {
+    let draw = |index: u64, kind: u64| tidewater_model::hash::mix_all([index, kind]);
+    let ends = |index| [0, 1].map(|end| (draw(index, end) % 20_000) as u16);
+    let update = |index| (ends(index)[0], ends(index / 3)[1], 1 + draw(index, 2) as u32 % 3, draw(index, 3) as u32);
+    let window = Some(Window::new(u32::MAX));
+    let mut model = Model::after(&Vec::from_iter((0..60_000).map(|index| update(index % 50_000))), window);
+    let mut base = model.base(4_000);
+    let activities = base.pop().unwrap();
+    let mut rest = &activities[..];
+    while !rest.is_empty() {
+        let before = rest;
+        (0..50).for_each(|_| _ = (!rest.is_empty()).then(|| take_activity(&mut rest).unwrap()));
+        base.push(before[..before.len() - rest.len()].to_vec());
+    }
+    for lanes in [1, 2, 7, 32] {
+        let store = load(&base, &[], lanes, window).unwrap();
+        assert_eq!(of_store(&store), model.contents);
+        for (&id, (_, _, ties)) in &model.contents {
+            // Those that the base has at this vertex come first, and then the earlier owned ones.
+            let mut expected = Vec::from_iter(ties.keys().copied());
+            expected.sort_by_key(|other| *other < id && model.contents.contains_key(other));
+            let slot = store.find(id).unwrap();
+            assert!(store.lane(slot).ties(slot).iter().map(|tie| store.head(tie.other).id()).eq(expected));
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use tidewater_compute::Shape;
+use tidewater_graph::base::{next_group, slot_count};
 use tidewater_lanes::{Loading, Store};
 use tidewater_model::Rank;
 use tidewater_model::format::FormatError;
@@ -47,9 +48,15 @@ impl Compressed {
         Ok(split_part(&self.open()?)?.0)
     }
 
-    fn into_part(self) -> Result<Bytes, FormatError> {
+    fn to_part(&self) -> Result<Bytes, FormatError> {
         let contents = Bytes::from(self.open()?);
         Ok(contents.slice_ref(split_part(&contents)?.1))
+    }
+}
+
+impl AsRef<[u8]> for Compressed {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -62,12 +69,16 @@ pub(super) struct Unpacking<EnsureRoom> {
 impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
     /// Reads a base. `ensure_room` is asked before each step, with the bytes that it takes if it is not a small one.
     pub(super) fn of_base(parts: Vec<Compressed>, shape: &Shape, ensure_room: EnsureRoom) -> Result<Self, EpochError> {
-        let parts = parts.into_iter().enumerate().map(|(number, part)| {
-            let part = part.into_part()?;
-            let slots = if number == 0 { tidewater_graph::base::slot_count(&part)? } else { 0 };
-            ensure_room(u64::from(slots) * LOADED_SLOT_BYTES).map(|()| part)
+        let (mut parts, lanes) = (parts.into_iter(), &shape.lanes);
+        let first = parts.next().ok_or(MALFORMED)?.to_part()?;
+        let slots = slot_count(&first)?;
+        ensure_room(u64::from(slots) * LOADED_SLOT_BYTES)?;
+        let groups = std::iter::from_fn(|| {
+            let group = Some(next_group(&mut parts, lanes, slots)).filter(|group| !group.is_empty())?;
+            Some(lanes.map(0..lanes.count(), |lane, _| group.get(lane).map(Compressed::to_part)))
         });
-        let graph = itertools::process_results(parts, |parts| shape.read(parts))??;
+        let later = groups.flatten().flatten().map(|part| ensure_room(0).and(part.map_err(EpochError::from)));
+        let graph = itertools::process_results(later, |later| shape.read(std::iter::once(first).chain(later)))??;
         Ok(Self { graph, ensure_room })
     }
 
