@@ -37,6 +37,19 @@ Imports are refused from 5 s, streams from 30, and marks and reservations never.
 
 A reader (a model) found three faults in the first version. A quota named no term, so a deposed leader could refuse for good what a later one had taken. After an election each gateway read the whole backlog, however long. And with the figures of a slower replica no count could satisfy a new leader.
 
+## A stall is not an overload
+
+In [a tenth of the drill](a-tenth-of-the-drill.md) no replica was at work for 156 s, and streams were refused for 129 s of that. Refusing gains nothing then: results are no fresher for it, and a switch may have nowhere to keep its calls.
+
+| Option | Why not |
+|---|---|
+| Refuse only by a measured pace | The catching up is measured, and would be refused until 30 s were left |
+| Refuse only while the backlog grows | Under a lasting overload nothing would bring it back down |
+| Go by the control log's word on which replicas are in step | A lone replica whose workers are frozen still counts as in step |
+| **What waits at the end of a stall is excused, and the excuse shrinks by a tenth of what is applied** | Chosen. A stream of up to nine tenths of the supersteps' pace is never refused |
+
+A stall is a wait of over 5 s that is also four times the shortest of the last three, so supersteps that are all slow are still an overload. Imports get no excuse. A gateway's bound went from 1 GiB to 8, since at 37 bytes an update the former was 145 s of the full stream. The log's margin and the charges against `memory_limit` still apply.
+
 ## What remains
 
 - Every gateway reads and decodes the whole stream. It reads from a follower, so that costs the leader nothing, but it is a leg more for each acknowledgement.

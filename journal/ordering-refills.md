@@ -45,6 +45,32 @@ The rules above failed on real machines, with 40M subscribers and two replicas o
 
 These were checked in scenes on a made-up clock, and not yet at that size.
 
+## The second tenth
+
+[That run](a-tenth-of-the-drill.md#the-second-try-failed-too-later) showed that "for a refill any" zone was wrong.
+
+| Seen | Now |
+|---|---|
+| A stand-in came from the other replica's zone, whose loss then stopped both | A refill never takes one from there. A new epoch does only if fewer than half of its workers, or too few for the graph, are to be had elsewhere. Such stand-ins lower a replica's merit, so it leaves when its own workers return |
+| A frozen worker was back 108 s before its stand-in was ready | It [goes on](#calling-a-worker-back) |
+| A recovery began again for a loss, with three workers of four | With nobody serving it waited a tenth of the reload, 38 s. It now waits as long as the three would be slower, 98 s. No spare was free in that run |
+| In a scene, a recovery whose workers had given up still waited 28 to 75 s for the silent one, beside a spare | It begins at once |
+
+A recovery still begins again for a loss. Keeping the survivors' loaded shares would gain no time, since the stand-in must load its own, and all compute side by side.
+
+### Calling a worker back
+
+Waiting longer before the refill was rejected: it adds that wait to every real loss, and nobody knows how long a freeze will last. So the refill begins as before, and can be taken back.
+
+A worker that hears of a repair without it stops, and keeps its share and its undo records until that repair has ended. It and the survivors report which supersteps they have staged and settled. If it has the survivors' stable one, a second repair names it as the stand-in of its own rank. The survivors undo whatever the first had done, as they would for a second loss, and the new refill finds nothing lost.
+
+- **It has no say in which superstep is stable.** The rule was the lowest that anyone has staged. But the others may have staged one more with the frames that it sent before it froze, and have settled that in the first repair. So the workers check again what the coordinator saw, and one that lacks the superstep loads its share like any stand-in.
+- **It goes on for 250 ms after it is told.** That lets it stage such a superstep from the frames that waited for it. One that was cut off at that moment never gets them, and is not called back.
+- **All of a repair's ranks go back, or none.** Any other stand-in would have to begin again.
+- **Only absence counts.** A worker that was replaced for being slow looks well at rest. The coordinator that ordered the repair remembers why, so after a change of coordinator the refill simply runs to its end.
+
+The simulator's `return-during-refill` stalls the stand-in at any point, and also calls workers back when it is too late. A rank that is being shared out is not given back, and a worker that has restarted has nothing to go on with.
+
 ## What it still costs
 
 - Every worker of the replica saves a new base after a repair, since the barriers of a checkpoint are numbered in a row and a repair skips numbers. With a loss every five minutes, that is a base every ten for each of two replicas, where [a calm one](small-store.md) has one every twenty or so.

@@ -43,6 +43,7 @@ A release build of `402fb2ca`, four seeds at a time on eight cores of a busy mac
 - **The feed.** A review of open alerts wrote each id with a `+`, and `+0` is refused. So the feed ended at every start while the subscriber 0 had an alert. An id that reads as another number with a `+` had its calls overlooked.
 - **The gateways.** On seed 5 all three ended when the logs went back, and were started again on the old logs. Once the newer disks were back, they refused writes for the 150 s that the audit waits. So that seed had no rebuild or restore. On the other seven they stayed up.
   The manual now says to restart every node then. The gateway is unchanged, and the seed was not run again.
+  Later the cause was found: such a gateway kept asking about a record that it had written to the old control log. One that has never been confirmed, and no longer finds that record in its own log, now starts again.
 
 With the feed mended, a development build of `71c5cf9c` was run too. Seeds 4 and 8, and a new seed 9, held. No later build has been audited.
 
