@@ -71,6 +71,12 @@ A worker that hears of a repair without it stops, and keeps its share and its un
 
 The simulator's `return-during-refill` stalls the stand-in at any point, and also calls workers back when it is too late. A rank that is being shared out is not given back, and a worker that has restarted has nothing to go on with.
 
+### Catching up
+
+In the whole drill a refilled replica, 200 s behind, applied 150,000 updates a second against 200,000 that came. Placement took up to 1.2 s of each superstep of 3 s, and each superstep took only what one wave of the leader's read-ahead holds. The rule that puts placement off during a backlog had ended, since it compares that read-ahead with a portion that had outgrown it. The replica that served did the same when it was 100 s behind.
+
+So a replica now places nothing, for up to 15 minutes, while its read-ahead is full as a superstep begins, or while it is out of step and short of the newest listed cutoff. A resize goes on. One that is out of step also leaps by up to eight waves at a time, and by no more than one for each worker, which bounds what a worker must be able to undo. Its checkpoints go on, since without them its tails would outgrow their bound. Neither change has been measured at that size.
+
 ## What it still costs
 
 - Every worker of the replica saves a new base after a repair, since the barriers of a checkpoint are numbered in a row and a repair skips numbers. With a loss every five minutes, that is a base every ten for each of two replicas, where [a calm one](small-store.md) has one every twenty or so.

@@ -88,6 +88,8 @@ pub(crate) mod heartbeats {
 }
 
 pub(crate) mod leader_applier {
+    /// Fewer are no backlog, however small a wave is.
+    pub(crate) const BACKLOG_UPDATES_MIN: u64 = 10_000;
     /// A log's end may briefly seem to go back.
     /// One that stays short for this many checks, a second apart, has lost records.
     pub(crate) const SHORT_LOG_CHECKS_MAX: usize = 30;
@@ -199,6 +201,8 @@ pub(crate) mod leader_replica_lag {
     pub(crate) const PUNCTUALITY: Duration = Duration::from_secs(3);
     /// Placement waits for the others only for this long, since they may stay slow or down.
     pub(crate) const WAIT_MAX: Duration = Duration::from_secs(120);
+    /// It waits this long for its own replica to catch up, since it may be why that is behind.
+    pub(crate) const CHASE_MAX: Duration = Duration::from_secs(900);
 }
 
 pub(crate) mod leader_restart {
@@ -216,6 +220,8 @@ pub(crate) mod leader_shared_cutoffs {
     /// A replica takes in turn as many of the newest cutoffs as it can in this time, and leaps over the older ones. If the
     /// quickest replica is lost, reads wait this much longer, and a feed that was less far behind has no gap.
     pub(crate) const CATCH_UP_MAX: Duration = Duration::from_millis(500);
+    /// One that is out of step leaps by up to so many waves at a time, and by no more than one for each worker.
+    pub(crate) const LEAP_WAVES_MAX: u64 = 8;
 }
 
 pub(crate) mod node {

@@ -27,7 +27,7 @@ use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES};
 use super::sequencer::Sequencer;
 use super::shared_cutoffs::SharedCutoffs;
 use crate::chunks::read_chunk;
-use crate::limits::leader_applier::SHORT_LOG_CHECKS_MAX;
+use crate::limits::leader_applier::{BACKLOG_UPDATES_MIN, SHORT_LOG_CHECKS_MAX};
 use crate::limits::leader_portion::PARTS_OF_FULL_RUN_MAX;
 
 /// Reads the update log, and divides it into supersteps and waves. It knows nothing of what else a superstep does.
@@ -53,6 +53,8 @@ pub(super) struct LogApplier {
     /// When the present superstep began, and how many updates its records have had so far.
     began: Duration,
     updates: u64,
+    /// Whether as much as can be read ahead was waiting when it began.
+    is_behind: bool,
     /// The records that the present superstep has taken and not sent yet.
     backlog: VecDeque<Logged>,
     /// Set if the present superstep is a full run.
@@ -103,6 +105,8 @@ pub(super) struct Applied {
     pub is_large: bool,
     /// Whether it leaves about as many updates as one superstep takes, or more.
     pub is_portion: bool,
+    /// Whether it began with a backlog that is too long to be read ahead.
+    pub is_behind: bool,
     /// Whether its last record is a meeting.
     pub is_meeting: bool,
     /// Whether it passes over a cutoff that another replica may show.
@@ -140,6 +144,7 @@ impl LogApplier {
             portions: Portions::default(),
             began: Duration::ZERO,
             updates: 0,
+            is_behind: false,
             backlog: VecDeque::new(),
             full_run: None,
             previewed: 0,
@@ -264,6 +269,7 @@ impl LogApplier {
     /// Begins a superstep with all that has been read. It is a full run if it must be, or if that is quicker for a
     /// graph of so many edges. Any other superstep takes a portion of those records, and ends at the last meeting in it.
     pub(super) fn begin(&mut self, needs_full_run: bool, edges: u64) {
+        self.is_behind = self.read_ahead.bytes() >= self.wave_bytes_max.max(BACKLOG_UPDATES_MIN * UPDATE_BYTES);
         self.fill_backlog();
         let is_large = |count: &dyn Fn(&Record) -> u64| {
             is_large_backlog(self.backlog.iter().map(|logged| count(&logged.record)).sum(), edges, &self.epoch)
@@ -493,6 +499,7 @@ impl LogApplier {
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
             is_portion: full_run.is_none() && self.read_ahead.bytes() / UPDATE_BYTES >= self.portion(),
+            is_behind: full_run.is_none() && self.is_behind,
             is_meeting: self.meeting == Some(sequencer.position()),
             is_leap: false,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_model::Position;
 
-use crate::limits::leader_replica_lag::{LATENESS_MIN, PUNCTUALITY, WAIT_MAX};
+use crate::limits::leader_replica_lag::{CHASE_MAX, LATENESS_MIN, PUNCTUALITY, WAIT_MAX};
 
 /// What one leader has seen of the other replicas that serve readers.
 #[derive(Debug, Default)]
@@ -20,11 +20,22 @@ pub(super) struct ReplicaLag {
     lead: Option<(Position, Duration)>,
     /// From when the others began to be late, until they will have been punctual for long enough.
     late_spell: Range<Duration>,
+    /// Since when this replica has had a long backlog, or has been out of step and short of the newest listed cutoff.
+    chasing_since: Option<Duration>,
 }
 
 impl ReplicaLag {
     pub(super) fn note_standing(&mut self, is_last_in_step: bool, now: Duration) {
         self.alone_since = is_last_in_step.then(|| self.alone_since.unwrap_or(now));
+    }
+
+    pub(super) fn note_chase(&mut self, is_chasing: bool, now: Duration) {
+        self.chasing_since = is_chasing.then(|| self.chasing_since.unwrap_or(now));
+    }
+
+    /// Whether placement should wait for this replica to catch up.
+    pub(super) fn is_chasing(&self, now: Duration) -> bool {
+        self.chasing_since.is_some_and(|since| now < since + CHASE_MAX)
     }
 
     /// Takes in the cutoff that this replica is declaring, and the latest of the others'.

@@ -163,6 +163,7 @@ impl Scheduler {
             has_import,
             is_large,
             is_portion,
+            is_behind: has_backlog,
             is_meeting,
             is_leap,
         } = applied;
@@ -183,6 +184,11 @@ impl Scheduler {
             self.pacing.note_news(now);
         }
         self.replica_lag.note_standing(control.is_last_in_step(self.replica), now);
+        let trails = cutoff < control.cutoffs().newest() && !control.is_in_step(self.replica);
+        // More workers may be the remedy.
+        let term = control.replica(self.replica).epoch.as_ref().map(|epoch| &epoch.term);
+        let is_resizing = term.is_some_and(|term| term.resizing.is_some() && !term.is_repair());
+        self.replica_lag.note_chase((has_backlog || trails) && !is_resizing, now);
         if let Some(others) = control.cutoff_of_others(self.replica) {
             self.replica_lag.note_cutoffs(cutoff, others, self.last_duration(), now);
         }
@@ -224,7 +230,8 @@ impl Scheduler {
             effort: self.pacing.effort(self.last_duration(), now),
             is_placement_paused: self.catch_up.is_placement_paused()
                 || self.replica_lag.is_alone(now)
-                || self.replica_lag.is_late(now),
+                || self.replica_lag.is_late(now)
+                || self.replica_lag.is_chasing(now),
             overdue_after: self.pacing.overdue_after(),
             amendment: self.amendment(control).cloned(),
         }
@@ -266,7 +273,7 @@ impl Scheduler {
 mod tests {
     use futures::channel::oneshot;
     use tidewater_model::Position;
-    use tidewater_protocol::control::ReplicaState;
+    use tidewater_protocol::control::{ControlRecord, ReplicaState};
 
     use super::*;
 
@@ -314,6 +321,28 @@ mod tests {
         let control = ControlState::default().assuming_replicas(vec![in_step, ReplicaState::default()]);
         let plan = scheduler.plan(Applied::default(), &control, Duration::ZERO);
         assert!(plan.is_placement_paused && plan.load_allowance > 0);
+    }
+
+    #[test]
+    fn a_replica_that_is_out_of_step_places_nothing_until_it_has_caught_up_or_has_tried_for_long() {
+        let (scheduler, mut control) = (&mut scheduler(), ControlState::default());
+        control.apply(1, ControlRecord::Claim(Arc::new(Epoch { replicas: 2, ..Epoch::on_machines(["m"]) })));
+        control.apply(2, ControlRecord::Cutoff { epoch: 1, after: 0, cutoff: 50 });
+        let is_paused = |(cutoff, seconds)| {
+            let applied = Applied { cutoff, ..Applied::default() };
+            scheduler.plan(applied, &control, Duration::from_secs(seconds)).is_placement_paused
+        };
+        assert_eq!([(20, 0), (30, 800), (40, 1000)].map(is_paused), [true, true, false]);
+        assert!(
+            !scheduler.plan(Applied { cutoff: 50, ..Applied::default() }, &control, Duration::ZERO).is_placement_paused
+        );
+    }
+
+    #[test]
+    fn nor_does_one_that_has_a_backlog_of_its_own() {
+        let (scheduler, control) = (&mut scheduler(), ControlState::default());
+        let plan = |is_behind| scheduler.plan(Applied { is_behind, ..Applied::default() }, &control, Duration::ZERO);
+        assert_eq!([true, true, false].map(plan).map(|plan| plan.is_placement_paused), [true, true, false]);
     }
 
     #[test]

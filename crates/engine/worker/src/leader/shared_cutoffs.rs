@@ -15,7 +15,7 @@ use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use crate::limits::leader_shared_cutoffs::CATCH_UP_MAX;
+use crate::limits::leader_shared_cutoffs::{CATCH_UP_MAX, LEAP_WAVES_MAX};
 
 /// The pace is the median of this many supersteps, so that one stall does not cause a leap.
 const SUPERSTEPS_TIMED: usize = 5;
@@ -64,7 +64,11 @@ impl SharedCutoffs {
     ) -> Result<Position, EpochError> {
         self.began = Some(now);
         let in_turn = self.steps_in_turn();
-        self.agree(wanted, |cutoffs| choose(cutoffs, position, read, in_turn)).await
+        // Nobody waits for a superstep of a replica that is out of step, and a larger one costs less for each update.
+        let is_in_step = self.control.read(|state| state.is_in_step(self.epoch.replica));
+        let waves = if is_in_step { 1 } else { LEAP_WAVES_MAX.min(self.epoch.members.len() as u64) };
+        let reach = position + read.saturating_sub(position) * waves;
+        self.agree(wanted, |cutoffs| choose(cutoffs, position, reach, in_turn)).await
     }
 
     /// The cutoff for a superstep that has already taken the log up to `position`, as a full run does.
@@ -140,17 +144,20 @@ impl SharedCutoffs {
     }
 }
 
-/// The next listed cutoff after `position`. If more than `in_turn` are waiting, it is a later one, but only among the
-/// records that have been `read`, which keeps the superstep's size bounded.
-fn choose(cutoffs: &Cutoffs, position: Position, read: Position, in_turn: usize) -> Option<Position> {
+/// The next listed cutoff after `position`. If more than `in_turn` are waiting, it is a later one, but only within
+/// `reach`, which keeps the superstep's size bounded.
+fn choose(cutoffs: &Cutoffs, position: Position, reach: Position, in_turn: usize) -> Option<Position> {
     let mut waiting = cutoffs.from(position + 1);
     let next = waiting.next()?;
     let surplus = (waiting.len() + 1).saturating_sub(in_turn);
-    Some(waiting.take(surplus).take_while(|&cutoff| cutoff <= read).last().unwrap_or(next))
+    Some(waiting.take(surplus).take_while(|&cutoff| cutoff <= reach).last().unwrap_or(next))
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_host::MemoryCluster;
+    use tidewater_protocol::control::ReplicaState;
+
     use super::*;
 
     #[test]
@@ -166,6 +173,23 @@ mod tests {
             (50, 99, 1, None),
         ] {
             assert_eq!(choose(&cutoffs, position, read, in_turn), chosen);
+        }
+    }
+
+    #[test]
+    fn a_replica_that_is_out_of_step_leaps_by_a_wave_for_each_worker() {
+        for (workers, met, chosen) in [(3, 0, 40), (20, 0, 90), (20, 1, 20)] {
+            let epoch = Arc::new(Epoch { replicas: 2, ..Epoch::on_machines(0..workers) });
+            let replica = ReplicaState { epoch: Some(Arc::clone(&epoch)), declarations: 2, met, ..Default::default() };
+            let mut state = ControlState::default();
+            state.apply(1, ControlRecord::Claim(Arc::clone(&epoch)));
+            state = state.assuming_replicas(vec![replica, ReplicaState::default()]);
+            for step in 0..20 {
+                state.apply(2 + step, ControlRecord::Cutoff { epoch: 1, after: 10 * step, cutoff: 10 * step + 10 });
+            }
+            let cluster = MemoryCluster::default();
+            let mut cutoffs = SharedCutoffs::new(&epoch, &Control::resume(&cluster.host(), state)).unwrap();
+            assert_eq!(cluster.block_on(cutoffs.next(10, 20, 20, Duration::ZERO)).unwrap(), chosen);
         }
     }
 }
