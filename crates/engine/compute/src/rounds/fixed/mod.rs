@@ -322,7 +322,9 @@ impl<P: Program> Computation for Fixed<P> {
         let outputs = if round == 0 {
             let touched = shard.changes().iter().map(|it| it.touched.len() + it.ties.len() + it.activities.len());
             let items = izip!(parts, values, shard.changes(), notices.senders());
-            runner(lanes, touched.sum()).map(items, |number, (part, values, changes, mail)| {
+            // A full run or a refill starts every vertex of its slice, though no update has touched it.
+            let count = if step.slice.is_some() { store.slot_count() as usize } else { touched.sum() };
+            runner(lanes, count).map(items, |number, (part, values, changes, mail)| {
                 let mut sent = part.start(rules, step, (store, number), changes, values);
                 (part.pass_on(rules, step, (store, number), values, mail, &mut sent), sent)
             })
