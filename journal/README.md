@@ -117,6 +117,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 |---|---|---|
 | [refills](refills.md) | Undoing lanes, loading one share from the store and a tail, and computing only that | |
 | [ordering-refills](ordering-refills.md) | Who takes a lost rank and when, among one replica or several, and which troubles are worth a reload | |
+| [decoding-a-base](decoding-a-base.md) | Reading a base on all threads with no new format, and where a refill computed on one | |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases | |
 | [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement | |
 | [meetings-and-shadows](meetings-and-shadows.md) | Being in step without a clock, replicas that differ, changing programs at one number, and upgrades | |

@@ -66,3 +66,9 @@ A share of the full size has nearly twice as much for each core, and four times 
 3. **Refills take minutes.** Decode a base on all threads.
 4. **With no replica in step, writes are refused** by their time to drain, though the log has room.
 5. Screenings failed with a gateway, and at a few other moments that were not traced.
+
+## What was done
+
+[Ordering refills](ordering-refills.md#the-second-tenth) has the first two, [decoding a base](decoding-a-base.md) the third, and [admission](admission-at-the-leader.md#a-stall-is-not-an-overload) the fourth.
+
+The fifth is most likely the sender's. It sent a late read to a second gateway only while no other read was waiting, and that sender, with half of its processors taken, had a backlog. So it lost the reads that the dead gateway had taken. A test shows that, and it now sends them on. The run's own failures were not traced one by one.

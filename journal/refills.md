@@ -59,7 +59,7 @@ One run of each build, with a share of 400,000 on three threads and three busy c
 
 ## What is left
 
-- One thread decodes a base, at 0.3 to 0.5 µs an edge on real machines. A format in parts that decode by themselves is the first thing that 45 s needs. Fetching is not overlapped with that either.
+- A base is now [decoded on all threads](decoding-a-base.md). Fetching is not overlapped with that.
 - Saving the values and the counts of common neighbours with a base would spare most of the computing, but a checkpoint has never held a computed value.
 - One thread orders an orphan, and one worker sends all of it. With 10M subscribers that had not ended after 163 s.
 - Every worker writes a base after each repair, though its chain goes on.
