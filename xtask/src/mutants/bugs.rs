@@ -669,8 +669,8 @@ pub const BUGS: &[Bug] = &[
         name: "A replica goes on placing while the other is too slow to hide it",
         caught_in: "exposed-placement",
         file: "crates/engine/worker/src/leader/scheduler.rs",
-        find: "|| self.replica_lag.is_alone(now)\n                || self.replica_lag.is_late(now),",
-        replace: ",",
+        find: "|| self.replica_lag.is_alone(now)\n                || self.replica_lag.is_late(now)",
+        replace: "",
     },
     Bug {
         name: "Returning workers are taken in one by one",
@@ -794,9 +794,9 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A repair goes back to what any survivor has staged",
         caught_in: "repaired-losses",
-        file: "crates/engine/worker/src/superstep/repair.rs",
-        find: "staged.or(*settled)).min()",
-        replace: "staged.or(*settled)).max()",
+        file: "crates/state/protocol/src/messages.rs",
+        find: "share.staged.or(share.settled)).min()",
+        replace: "share.staged.or(share.settled)).max()",
     },
     Bug {
         name: "An undone superstep's results stay in the table",
