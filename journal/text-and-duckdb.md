@@ -48,3 +48,20 @@ DuckDB knows nothing of what the cluster has rounded or dropped, so plain copies
 So 13 are answered as written, and 17 with some rewording. None gets a wrong answer that is not marked. The last three would need an archive of the calls.
 
 Seeded expressions of `substr`, `LIKE`, `ILIKE`, `ESCAPE`, `CASE` and `coalesce`, on nulls, negative numbers, quotes, backslashes and letters beyond ASCII, are held against DuckDB in `python/tests/test_texts.py`.
+
+## What it costs
+
+These are medians of three or five runs, in milliseconds, with the tests' build, two workers and eight cores of a busy machine. The worst run was within a quarter of each. Scans take at most half a core of each worker. One number in a hundred was flagged, with a reason for each hundred. `benchmarks/queries` has such queries too.
+
+| | 100,000 subscribers, 748,000 edges | 4M subscribers, 30M edges |
+|---|--:|--:|
+| Edges grouped by `dst / 10000000`, for comparison | 108 | 3,896 |
+| Edges grouped by `substr(dst, 1, 5)` | 180 | 5,809 |
+| Edges with `dst LIKE '%7_7'` | 58 | 2,285 |
+| Subscribers grouped by a `CASE` with `coalesce` | 19 | 483 |
+| The top scores, with `LIMIT 100 OFFSET 900` | 20 | 421 |
+| Marks with `LIKE`, grouped by a `substr` of the reason | 13 | 164 |
+| `duckdb("subscribers", "marks")`, once | 300 | 4,400 |
+| `duckdb()` of everything, once | 1,300 | 43,300 |
+| The memory of that copy | 39 MiB | 1,557 MiB |
+| Joining all edges to their callees' scores there, once | 30 | 1,000 |
