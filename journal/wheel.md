@@ -22,6 +22,6 @@ CI installs the client from such a wheel, made of the tests' binary. So it needs
 `tidewater.local` starts `tidewater up`. The hard part is that it must end with the notebook, and only then.
 
 - A notebook's interrupt goes to the whole process group, so the cluster has a session of its own.
-- A kernel that is restarted is killed, so `atexit` is not enough. Linux's signal for a parent's death goes by the *thread* that started the child, and cells may run on threads that end. So `up` has a hidden option to stop when its standard input closes. A forked child that outlives the notebook keeps the pipe open, and the cluster with it.
+- A kernel that is restarted is killed, so `atexit` is not enough. Linux's signal for a parent's death goes by the *thread* that started the child, and cells may run on threads that end. So `up` has a hidden option to stop when its standard input closes. A forked child closes its copy of the pipe.
 - A cell is run again and again, so a second call gives the same client.
 - `TIDEWATER_` variables in a notebook are meant for the real cluster, and might name its store. None is passed on.

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 import time
+import weakref
 from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -18,7 +19,7 @@ from ._process import PerProcess
 from .client import Client
 from .errors import TidewaterError
 
-Option = str | int | bool | os.PathLike[str] | Sequence[str]
+Option = str | float | os.PathLike[str] | Sequence[str] | None
 
 # The same blocks as `tidewater demo` chooses from.
 _FIRST_PORTS = range(7_400, 10_000, 50)
@@ -29,6 +30,19 @@ _STOP_SECONDS = 30.0
 
 _lock = PerProcess(threading.Lock)
 _clusters = PerProcess(dict[Path, "LocalCluster"])
+_supervisors = weakref.WeakSet[subprocess.Popen[bytes]]()
+
+
+def _close_inherited_pipes() -> None:
+    """A forked child that held one would keep a cluster running after the notebook had been killed."""
+    for supervisor in _supervisors:
+        if supervisor.stdin:
+            supervisor.stdin.close()
+
+
+# Windows has no fork, and the client alone runs there.
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited_pipes)
 
 
 class _Report(msgspec.Struct):
@@ -45,6 +59,7 @@ class LocalCluster(Client):
         with ExitStack() as cleanup:
             self.url = self._start(command, token, ca, cleanup)
             """The console's address, and a gateway's for the command line's `--url`."""
+            self._folder_lock = _version(folder / "up.lock")
             self._cleanup = cleanup.pop_all()
 
     def __repr__(self) -> str:
@@ -60,6 +75,7 @@ class LocalCluster(Client):
     def _start(self, command: list[str], token: str | None, ca: str | None, cleanup: ExitStack) -> str:
         self.folder.mkdir(parents=True, exist_ok=True)
         report, output = self.folder / "cluster.json", self.folder / "up.log"
+        # It is replaced once this cluster's own gateways listen.
         earlier_report = _version(report)
         if not any(argument.startswith("--port=") for argument in command):
             command = [*command, f"--port={_claim_ports(cleanup)}"]
@@ -71,6 +87,7 @@ class LocalCluster(Client):
             self._process = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment, start_new_session=True
             )
+        _supervisors.add(self._process)
         cleanup.enter_context(self._process)
         cleanup.callback(self._stop)
         atexit.register(self.close)
@@ -118,14 +135,20 @@ def local(
     are for a cluster whose `config` secures it. No TIDEWATER_ variable is read.
     """
     path, authority = Path(folder).expanduser().resolve(), None if ca is None else os.fspath(ca)
-    flags = (f"--{name.replace('_', '-')}={_written(value)}" for name, value in sorted(options.items()))
+    flags = (f"--{name.replace('_', '-')}={_written(it)}" for name, it in sorted(options.items()) if it is not None)
     command = [os.fspath(binary or _binary()), "up", f"--dir={path}", "--stop-with-stdin", *flags]
     with _lock.get():
         clusters = _clusters.get()
         if earlier := clusters.get(path):
-            if earlier._is_running() and earlier._started_with == (command, token, authority):
+            # A cluster goes on answering from a folder that has been deleted, and writing to it.
+            is_running, lock = earlier._is_running(), _version(path / "up.lock")
+            if is_running and (earlier._folder_lock, earlier._started_with) == (lock, (command, token, authority)):
                 return earlier
             clusters.pop(path).close()
+            if is_running and lock is None and path.exists():
+                raise TidewaterError(
+                    f"{path} was deleted while its cluster ran, which has now stopped; delete it again"
+                )
         clusters[path] = LocalCluster(path, command, token, authority)
         return clusters[path]
 
@@ -145,14 +168,14 @@ def _written(value: Option) -> str:
             return str(value).lower()
         case str() | os.PathLike():
             return os.fspath(value)
-        case int():
-            return str(value)
-        case _:
+        case Sequence():
             return ",".join(value)
+        case _:
+            return str(value)
 
 
 def _version(file: Path) -> tuple[int, int] | None:
-    """`tidewater up` replaces its report once its own gateways listen."""
+    """It changes when the file is replaced."""
     try:
         found = file.stat()
     except FileNotFoundError:
