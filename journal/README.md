@@ -156,6 +156,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [silent-misreadings](silent-misreadings.md) | Rows that were misread without a word | |
 | [changed-readings](changed-readings.md) | Knowing a file whose reading has changed | |
 | [files-on-all-cores](files-on-all-cores.md) | Decoding in blocks, a cache of phone numbers, and the reference in shards | |
+| [undoing-an-import](undoing-an-import.md) | What an undo means, replaying from a kept checkpoint, and what bounds the keeping | |
 | [bulk-imports](bulk-imports.md) | Loading through a pipeline, a plan in few exchanges and bytes, and where chunks are kept | |
 | [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole | |
 | [imports-as-daily-jobs](imports-as-daily-jobs.md) | What jobs still lost or doubled, weights and fields in the index, and why handsets have no rule by arithmetic | |

@@ -51,6 +51,7 @@ from .errors import (
     TidewaterError,
     Unreachable,
 )
+from .imports import ImportedFile
 from .rules import Rule, Rules
 from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
 
@@ -75,6 +76,7 @@ __all__ = [
     "Found",
     "Gap",
     "Health",
+    "ImportedFile",
     "IncompleteWarning",
     "Insert",
     "LateWarning",

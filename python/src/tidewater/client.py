@@ -36,6 +36,7 @@ from .answers import (
     Written,
 )
 from .errors import IncompleteWarning, LateWarning, Refused, RepeatsWarning, TidewaterError
+from .imports import ImportedFile, list_files, undo_files
 from .rules import Rules
 from .updates import Clear, Flag, Insert, MarkState, OnlyIf, Unflag, Update, _as_row
 
@@ -350,6 +351,20 @@ class Client:
             return event
 
         return map(seen, events)
+
+    def imports(self) -> list[ImportedFile]:
+        """Every file that has been imported, and until when it can be undone. It needs a writer's token."""
+        return list_files(self._gateways)
+
+    def undo_import(self, name: str, *others: str, accept_loss: bool = False) -> int:
+        """Takes the files of these names or sources out again, and keeps all other writes. It needs an admin's token.
+
+        Returns the position from which results lack them. This client's next read waits for that, which takes a replay.
+        It is `Refused` with 409 if another file or a stream has left calls out for them, unless you `accept_loss`.
+        """
+        position = undo_files(self._gateways, name, others, accept_loss)
+        self.include(position)
+        return position
 
     def export(
         self,

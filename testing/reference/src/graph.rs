@@ -1,7 +1,7 @@
 //! The graph as of a cutoff: the log's records, applied one update at a time.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
 use tidewater_model::leap::LeapState;
@@ -28,7 +28,13 @@ pub struct Graph {
     leaps: Option<Leaps>,
     /// Of the last record applied.
     position: Position,
+    /// What it was told is undone, and what the records so far have said is.
+    withheld: Vec<Undone>,
+    undone: Vec<Undone>,
 }
+
+/// A source, and the positions at which its inserts count for nothing once the last of them has been reached.
+pub type Undone = (Source, Range<Position>);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Window {
@@ -72,7 +78,29 @@ impl Graph {
             ids: Ids::default(),
             leaps: None,
             position: 0,
+            withheld: Vec::new(),
+            undone: Vec::new(),
         }
+    }
+
+    /// The same graph, which is to leave these inserts out. It is a cutoff's only once it has reached their undos.
+    pub fn withholding(self, withheld: Vec<Undone>) -> Self {
+        Self { withheld, ..self }
+    }
+
+    /// All that the records so far have undone, if it has applied any of that. The log must then be applied again, to a
+    /// graph that is [withholding](Self::withholding) those.
+    pub fn outdated_by(&self) -> Option<Vec<Undone>> {
+        (self.undone.len() > self.withheld.len()).then(|| self.undone.clone())
+    }
+
+    /// Takes over the files within whose spans streams had skipped calls where the log was [skipped](Self::skip_to) to.
+    pub fn note_relied_on<'a>(&mut self, files: impl Iterator<Item = &'a Source>) {
+        self.ids.spans.relied_on.extend(files.cloned());
+    }
+
+    fn is_withheld(&self, source: &Source) -> bool {
+        self.withheld.iter().any(|(file, positions)| file == source && positions.contains(&self.position))
     }
 
     /// Skips the log up to `position`, where stream time was `time` and these ids had been seen. The graph as of there
@@ -170,13 +198,17 @@ impl Graph {
         }
         match record {
             Record::Batch(batch) => {
+                let mut skipped = Vec::new();
                 for (position, update) in batch.updates.iter().enumerate() {
                     let fields = batch.fields.get(position);
                     let source = &batch.sources[usize::from(update.source)];
-                    if self.ids.is_new(source, update.seq)
-                        && self.ids.supply(source, update, batch.imported)
-                        && self.admit(update.change, fields, dating)
-                    {
+                    if !self.ids.is_new(source, update.seq) {
+                        continue;
+                    }
+                    let is_withheld = matches!(update.change, Change::Insert(_)) && self.is_withheld(source);
+                    if !self.ids.supply(source, update, batch.imported) {
+                        skipped.extend(update.change.call_time());
+                    } else if !is_withheld && self.admit(update.change, fields, dating) {
                         match update.change {
                             Change::Insert(call) => self.insert(call, fields),
                             change if change.is_mark() => self.mark(change, batch.note.as_deref()),
@@ -184,14 +216,17 @@ impl Graph {
                         }
                     }
                 }
+                self.ids.spans.skip(&skipped);
                 batch.closings.iter().for_each(|closing| self.ids.apply(self.position, closing));
             }
             Record::Bulk(chunk) => {
                 assert_eq!(chunk.rows, chunk_rows.edges.len() as u64, "a chunk must be given its edges");
-                let mut new_rows = 0;
+                let (mut new_rows, counts) = (0, !self.is_withheld(&chunk.source));
                 for ((edge, fields), seq) in chunk_rows.iter().zip(chunk.seq..=u64::MAX) {
                     if self.ids.is_new(&chunk.source, seq) {
-                        self.insert(edge, fields);
+                        if counts {
+                            self.insert(edge, fields);
+                        }
                         new_rows += 1;
                     }
                 }
@@ -200,13 +235,18 @@ impl Graph {
                 {
                     self.ids.spans.stream(times);
                 }
-                if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some()) {
+                if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some() && counts) {
                     leaps.count_chunk(self.window.stream_time, new_rows, &chunk.slices);
                 }
             }
             Record::Advance(time) => self.advance(*time),
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
-            Record::Source(change) => self.ids.apply(self.position, change),
+            Record::Source(change) => {
+                if let SourceChange::Undo(undo) = change {
+                    self.undone.extend(undo.files.iter().map(|file| (file.source.clone(), file.began..self.position)));
+                }
+                self.ids.apply(self.position, change);
+            }
         }
         let released = self.leaps.as_mut().map(|leaps| leaps.release(self.window.stream_time, dating));
         released.into_iter().flatten().for_each(|(call, fields)| self.insert(call, fields));

@@ -73,7 +73,12 @@ impl Ids {
     }
 
     /// Whether this is a batch whose writer has not seen the last change of the files, and whose times meet some file's.
+    /// An undo must have seen that change, and lose no skipped call unasked.
     pub(crate) fn is_outdated(&self, record: &Record) -> bool {
+        if let Record::Source(SourceChange::Undo(undo)) = record {
+            let is_relied_on = undo.files.iter().any(|file| self.spans.relied_on.contains(&file.source));
+            return undo.based_on < self.files_changed_at || (is_relied_on && !undo.accepts_loss);
+        }
         let Record::Batch(batch) = record else { return false };
         batch.based_on.is_some_and(|seen| {
             seen.position < self.files_changed_at
@@ -181,6 +186,20 @@ impl Ids {
                 for (source, span) in spans {
                     let old = *self.spans.held.get(source).unwrap_or(span);
                     self.spans.held.insert(source.clone(), [old[0].min(span[0]), old[1].max(span[1])]);
+                }
+            }
+            SourceChange::Undo(undo) => {
+                for file in &undo.files {
+                    self.apply(
+                        position,
+                        &SourceChange::Close { source: file.source.clone(), below: file.closed_below },
+                    );
+                    self.note_files(
+                        position,
+                        &[(file.source.clone(), KnownFile::undone("".into(), file.closed_below))],
+                    );
+                    self.spans.held.remove(&file.source);
+                    self.spans.relied_on.remove(&file.source);
                 }
             }
             SourceChange::Claim { .. } | SourceChange::FilesWithSpans { .. } => {}

@@ -43,7 +43,7 @@ pub use common::{CommonNeighbours, common_neighbours};
 pub use components::{components, cores};
 pub use counters::activity_totals;
 pub use fraud::{Fraud, Ring, Subscriber, fraud};
-pub use graph::Graph;
+pub use graph::{Graph, Undone};
 pub use pagerank::{RANK_ONE, pagerank};
 pub use paths::{Search, UNREACHABLE};
 pub use probe::{features_of_fields, model_of_every_field};

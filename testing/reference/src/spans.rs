@@ -12,6 +12,8 @@ pub(crate) struct Spans {
     /// The sources of all imported files.
     pub files: BTreeSet<Source>,
     pub held: BTreeMap<Source, [Time; 2]>,
+    /// The files within whose spans a stream has skipped calls.
+    pub relied_on: BTreeSet<Source>,
     /// The last second of each stretch, by its first.
     streamed: BTreeMap<Time, Time>,
 }
@@ -24,6 +26,14 @@ impl Spans {
 
     pub(crate) fn meet_a_file(&self, [first, last]: [Time; 2]) -> bool {
         self.held.values().any(|held| held[0].max(first) <= held[1].min(last))
+    }
+
+    /// Takes note that one batch has skipped calls at these times.
+    pub(crate) fn skip(&mut self, times: &[Time]) {
+        if let Some((first, last)) = times.iter().min().zip(times.iter().max()) {
+            let met = self.held.iter().filter(|(_, held)| held[0].max(*first) <= held[1].min(*last));
+            self.relied_on.extend(met.map(|(source, _)| source.clone()));
+        }
     }
 
     pub(crate) fn meet_streams(&self, [first, last]: [Time; 2]) -> bool {

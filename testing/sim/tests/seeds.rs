@@ -226,6 +226,16 @@ fn writers_are_told_of_repeats_and_spans_through_storms() {
 }
 
 #[test]
+fn undoing_files_through_storms_breaks_no_promise() {
+    passes(Scenario::StormUndos, 40, &["undos acknowledged", "undos that came too late", "undos that were overtaken"]);
+}
+
+#[test]
+fn a_file_is_undone_after_a_trim_though_every_worker_is_lost_meanwhile() {
+    passes(Scenario::TrimmedUndos, 6, &["undos acknowledged"]);
+}
+
+#[test]
 fn placing_imports_through_storms_breaks_no_promise() {
     passes(
         Scenario::ImportStorm,

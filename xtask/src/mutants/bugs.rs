@@ -21,8 +21,8 @@ pub const BUGS: &[Bug] = &[
         name: "Files' spans are left out of the checkpoint",
         caught_in: "storm-spans",
         file: "crates/engine/worker/src/leader/sequencer.rs",
-        find: "Some(self.supply().clone())",
-        replace: "Some(Supply::default())",
+        find: "= (self.supply().clone(),",
+        replace: "= (Supply::default(),",
     },
     Bug {
         name: "A gateway tells a write's outcome before it has read the log that far",

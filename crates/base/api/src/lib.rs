@@ -17,6 +17,7 @@ mod shadows;
 mod sources;
 mod status;
 mod timeline;
+mod undo;
 mod writes;
 
 pub use admin::{
@@ -53,6 +54,7 @@ pub use status::{
     WrongClock, ZoneStatus,
 };
 pub use timeline::{EpochInfo, Freshness, Outage, Sample, Timeline};
+pub use undo::{ImportList, ListedImport, UndoOptions, Undone};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles,
     ImportedRule, ImportsSaved, InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk,

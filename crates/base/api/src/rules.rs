@@ -89,6 +89,9 @@ pub struct Standings<P = crate::Profile> {
     /// The seconds for which every call counts, if the cluster has a window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window_s: Option<u32>,
+    /// For each recent undo of an import, the first cutoff that may have had its rows, and the first that lacks them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undone: Vec<[u64; 2]>,
     /// In the order of the request.
     pub numbers: Vec<Standing<P>>,
 }

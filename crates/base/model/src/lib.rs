@@ -21,6 +21,7 @@ mod read_again;
 mod record;
 mod row_index;
 mod source_change;
+mod undo;
 mod update;
 mod window;
 
@@ -41,6 +42,7 @@ pub use read_again::{FINGERPRINT_HASH_BITS, ReadAgain};
 pub use record::{Attributed, BulkChunk, Record};
 pub use row_index::{Contents, IndexEntry, IndexNode, IndexRun, NodeRef};
 pub use source_change::{RESERVED_IDS_MAX, RESERVED_PREFIX, SourceChange, reserved_ids};
+pub use undo::{Undo, UndoneFile};
 pub use update::{
     BATCH_UPDATES_MAX, Batch, Change, Edge, Imported, InvalidSource, Mark, Screening, Source, Update, Weights,
 };

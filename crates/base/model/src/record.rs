@@ -513,6 +513,13 @@ mod tests {
     }
 
     #[test]
+    fn an_undo_keeps_its_layout() {
+        let files = vec![crate::UndoneFile { source: Source::new("f").unwrap(), began: 5, closed_below: 6 }];
+        let record = Record::Source(SourceChange::Undo(crate::Undo { based_on: 4, files, accepts_loss: true }));
+        assert_eq!(undated_payload(&record.encode()), [3, 11, 4, 1, 1, b'f', 5, 6, 1]);
+    }
+
+    #[test]
     fn changes_of_sources_keep_their_layout() {
         let source = || Source::new("switch-7").unwrap();
         let changes = [

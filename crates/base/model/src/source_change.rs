@@ -1,10 +1,10 @@
-//! What can happen to a source besides its updates. None of it touches the graph.
+//! What can happen to a source besides its updates. Only an undo touches the graph.
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Import, KnownFile, Position, Source, Time};
+use crate::{Import, KnownFile, Position, Source, Time, Undo};
 
 /// What the names of the sources under which ids are reserved begin with.
 pub const RESERVED_PREFIX: &str = "reserved:";
@@ -51,9 +51,14 @@ pub enum SourceChange {
     /// [`Files`](Self::Files), of which some take a span, from its first second to its last, beside any that they hold.
     /// It does nothing at all if a stream has supplied a second of one.
     FilesWithSpans { based_on: Position, files: Vec<(Source, KnownFile)>, spans: Vec<(Source, [Time; 2])> },
+    /// Takes files out of the graph, and frees their spans and their sources.
+    Undo(Undo),
 }
 
 impl SourceChange {
+    /// Changes no file, but counts as a change. So no [`Undo`] that was prepared before it has an effect after it.
+    pub const FENCE: Self = Self::Files { based_on: Position::MAX, files: Vec::new() };
+
     /// Whether it only closes ids.
     pub fn is_closing(&self) -> bool {
         matches!(self, Self::Close { .. } | Self::CloseRuns { .. })

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_cluster::chunk_copy;
+use tidewater_cluster::log::BeforeLeaps;
 use tidewater_cluster::store::{Loss, read_again};
 use tidewater_exchange::Peers;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
@@ -168,11 +169,12 @@ impl RowSource for ChunkReader {
         while let Some((admitted, fetch)) =
             self.fetching.pop_front_if(|(next, _)| taken.is_empty() || rows.saturating_add(next.chunk.rows) <= rows_max)
         {
-            let AdmittedChunk { chunk, position, .. } = &admitted;
+            let AdmittedChunk { chunk, position, is_before_undo, .. } = &admitted;
             rows = rows.saturating_add(chunk.rows);
             self.memory.ensure_room(chunk.rows.saturating_mul(CHUNK_ROW_BYTES))?;
             let sequence = |rows| admitted.sequence(rows);
-            let Unpacked { rows, object } = fetch.finish(&self.host, self.cluster, *position, chunk, sequence).await?;
+            let Unpacked { rows, object } =
+                fetch.finish(&self.host, self.cluster, *position, *is_before_undo, chunk, sequence).await?;
             if self.is_preview {
                 self.kept_bytes += object.len() as u64;
                 self.kept.insert(*position, object);
@@ -189,10 +191,11 @@ pub(crate) async fn read_chunk(
     host: &Host,
     cluster: ClusterId,
     position: Position,
+    is_before_undo: bool,
     chunk: &BulkChunk,
 ) -> Result<Inserts, EpochError> {
     let fetch = Fetch::begin(host, cluster, chunk, None, Unpacking::Nothing, |rows| rows);
-    Ok(fetch.finish(host, cluster, position, chunk, |rows| rows).await?.rows)
+    Ok(fetch.finish(host, cluster, position, is_before_undo, chunk, |rows| rows).await?.rows)
 }
 
 impl Fetch {
@@ -241,10 +244,11 @@ impl Fetch {
         host: &Host,
         cluster: ClusterId,
         position: Position,
+        mut is_before_undo: bool,
         chunk: &BulkChunk,
         sequence: impl Fn(Inserts) -> Inserts,
     ) -> Result<Unpacked, EpochError> {
-        let key = chunk.key(cluster);
+        let mut key = chunk.key(cluster);
         let unpack =
             |object: &Bytes| chunk.unpack(object).map(|rows| Unpacked { rows: sequence(rows), object: object.clone() });
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
@@ -256,6 +260,12 @@ impl Fetch {
         };
         let mut may_have_copy = true;
         loop {
+            if matches!(answer, Err(StoreError::Missing(_))) && std::mem::take(&mut is_before_undo) {
+                let kept = BeforeLeaps(cluster).chunk_key(position);
+                if let found @ (Ok(_) | Err(StoreError::Unavailable(_))) = host.store.get(&kept).await {
+                    (key, answer) = (kept, found);
+                }
+            }
             let loss = match read_again(host, &key, answer, unpack).await {
                 Ok(rows) => return Ok(rows),
                 Err(Loss::Damaged(error)) => Some(error.to_string()),

@@ -74,6 +74,7 @@ impl KeptGraph {
             && next.settings.programs != programs
             && Settings { programs, ..next.settings.clone() } == epoch.settings
             && *cutoff <= control.declared().cutoff
+            && control.undos_after(*cutoff).is_empty()
     }
 
     /// Serves the readers of a graph's pins for as long as it is kept here, since no other thread may read lanes.

@@ -36,7 +36,7 @@ use futures::future::BoxFuture;
 use futures::future::join;
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
+use tidewater_cluster::log::{Appends, BeforeLeaps, Prefix, with_whole_log};
 use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
 use tidewater_compute::CoreMaker;
@@ -291,7 +291,7 @@ impl Worker {
         let mut peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
         let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
-        let known = known_end(&control);
+        let (known, has_undos) = (known_end(&control), !control.undos().is_empty());
         let outcome = contain_async(Driver::run(state, &mut peers, control, kept)).await;
         let outcome = outcome.unwrap_or_else(|failure| Err(failure.into()));
         if !matches!(outcome, Err(EpochError::Superseded | EpochError::Failed(_))) {
@@ -330,6 +330,10 @@ impl Worker {
             EpochError::LogChanged(_, mismatch) => {
                 let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
                 log_watch::await_change(&host, applied.unwrap_or(saved), known.await, mismatch).await;
+            }
+            EpochError::Trimmed(position) if has_undos => {
+                let copy = BeforeLeaps(epoch.cluster).await_record(&host, position);
+                race(copy, log_watch::await_return(&host, position, known.await)).await;
             }
             EpochError::Trimmed(position) => log_watch::await_return(&host, position, known.await).await,
             _ => return,

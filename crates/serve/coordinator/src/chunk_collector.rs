@@ -67,7 +67,8 @@ impl ChunkCollector {
             garbage.extend(objects.iter().filter(|object| object.generation < below).map(|object| object.key));
         }
         // A rebuild reads the restored records where they are.
-        if state.ways_back().map(|way| way.starts[0] + 1).fold(trimmed, Position::min) > state.restored_cutoff() {
+        let ways = state.ways_back().chain(state.way_back_to_undo_points(Position::MAX));
+        if ways.map(|way| way.starts[0] + 1).fold(trimmed, Position::min) > state.restored_cutoff() {
             garbage.extend(keys.iter().filter(|key| key.contains("/restored/")).map(String::as_str));
         }
         let is_garbage = |key: &&str| control.read(|latest| BeforeLeaps(cluster).is_garbage(key, latest, trimmed));
@@ -116,7 +117,7 @@ fn never_logged<'a>(objects: &[Object<'a>], below: u64) -> BTreeSet<&'a str> {
     objects.iter().filter(is_unlogged).map(|chunk| chunk.key).collect()
 }
 
-async fn delete(host: &Host, keys: &BTreeSet<&str>) -> Result<(), StoreError> {
+pub(crate) async fn delete(host: &Host, keys: &BTreeSet<&str>) -> Result<(), StoreError> {
     for key in keys {
         host.store.delete(key).await?;
     }

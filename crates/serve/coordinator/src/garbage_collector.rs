@@ -16,6 +16,7 @@ use crate::anchors::AnchorWatch;
 use crate::chunk_collector::ChunkCollector;
 use crate::leap_copier::make_way_for_trim;
 use crate::limits::garbage_collector::{COUNTED_MAX, DOWNTIME_MIN, HOLD_LEASE, RELISTING};
+use crate::undo_points::PointKeeper;
 
 const DELETES_AT_ONCE: usize = 16;
 
@@ -30,6 +31,9 @@ pub(crate) struct GarbageCollector<'a> {
     /// Each hold's last renewal, and when that was first seen.
     renewals: BTreeMap<Position, Duration>,
     chunks: ChunkCollector,
+    points: PointKeeper,
+    /// Whether the last trim fell short, because the store has yet to get its copy of the records.
+    is_copy_behind: bool,
     updates_trimmed: Position,
     control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
@@ -47,6 +51,8 @@ impl<'a> GarbageCollector<'a> {
             down: BTreeMap::new(),
             renewals: BTreeMap::new(),
             chunks: ChunkCollector::default(),
+            points: PointKeeper::default(),
+            is_copy_behind: false,
             updates_trimmed: 0,
             control_trimmed: 0,
             collected: None,
@@ -90,12 +96,15 @@ impl<'a> GarbageCollector<'a> {
         if comparison != Ok(true) {
             return Ok(());
         }
+        let mut is_filling = false;
         if let Some(trim_after) = settings.trim_after {
-            let margin =
-                if self.host.updates.is_filling().await { self.hurry(&state, trim_after).await } else { trim_after };
+            is_filling = self.host.updates.is_filling().await;
+            let margin = if is_filling { self.hurry(&state, trim_after).await } else { trim_after };
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
         }
+        let must_give_way = std::mem::take(&mut self.is_copy_behind) && is_filling;
+        self.points.run(self.control, self.updates_trimmed, must_give_way).await?;
         self.chunks.run(self.control, &state, self.updates_trimmed).await?;
         let kept = state.checkpoints().chain(state.held_checkpoints()).chain(state.reserved_checkpoints());
         let kept = kept.flat_map(|it| [it.epoch.number, it.base]);
@@ -201,9 +210,14 @@ impl<'a> GarbageCollector<'a> {
         }
         let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));
         self.counted = Some((revision, self.host.runtime.now()));
-        let needed = due.min(point).min(state.held_position().unwrap_or(point));
+        // Until an undo has checkpoints of its own, a recovery replays far more than what follows the oldest one.
+        if state.outdated_checkpoints().next().is_some() {
+            return Ok(());
+        }
+        let wanted = due.min(point).min(state.held_position().unwrap_or(point));
         let needed =
-            if needed > self.updates_trimmed { make_way_for_trim(self.host, state, needed).await } else { needed };
+            if wanted > self.updates_trimmed { make_way_for_trim(self.host, state, wanted).await } else { wanted };
+        self.is_copy_behind = needed < wanted;
         if needed > self.updates_trimmed && can_recover(self.control, state, |_| true).await {
             trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
         }

@@ -1,4 +1,5 @@
-//! Copying the records that lead up to a leap of stream time to the store, so that the log can be trimmed past them.
+//! Copying the records that lead up to a leap of stream time, or that an undo would replay, to the store. The log can then
+//! be trimmed past them.
 //!
 //! The store's listing tells how far the copy has come, so any later coordinator goes on with it.
 
@@ -14,7 +15,7 @@ use crate::limits::leap_copier::{SEGMENT_BYTES, SEGMENTS_PER_RUN_MAX};
 
 /// Goes on copying what a trim before `position` would take of any way back, and returns how far it is safe to trim.
 pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut position: Position) -> Position {
-    for way in Vec::from_iter(state.ways_back()) {
+    for way in Vec::from_iter(state.ways_back().chain(state.way_back_to_undo_points(position - 1))) {
         if position <= way.starts[0] {
             continue;
         }
@@ -22,7 +23,7 @@ pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut pos
         // Until they are declared, the log may yet have other records there.
         let outcome = if state.declared().cutoff > way.last { copier.go_on(&way).await } else { Ok(false) };
         if let Err(error) = &outcome {
-            tracing::warn!("could not trim the logs: the records from before a leap cannot be copied: {error}");
+            tracing::warn!("could not trim the logs: the records that are to be kept cannot be copied: {error}");
         }
         if outcome != Ok(true) {
             position = way.starts[0];
@@ -71,7 +72,7 @@ impl Copier<'_> {
             (done, bytes) = (entry.position, bytes + entry.payload.len());
             segment.records.push(entry.payload);
         }
-        self.copy.put(store, &segment).await.map_err(unavailable)?;
+        self.copy.put(store, &segment, bytes).await.map_err(unavailable)?;
         Ok(done)
     }
 

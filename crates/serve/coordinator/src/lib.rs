@@ -33,6 +33,7 @@ mod roster;
 mod service;
 mod settings;
 mod stuck_trials;
+mod undo_points;
 mod worker_pool;
 
 use std::convert::Infallible;

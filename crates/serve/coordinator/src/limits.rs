@@ -84,6 +84,17 @@ pub(crate) mod leap_copier {
     pub(crate) const SEGMENTS_PER_RUN_MAX: usize = 16;
 }
 
+pub(crate) mod undo_points {
+    use super::Duration;
+
+    /// A collection waits this long for a superstep, and otherwise leaves the closed points to the next.
+    pub(crate) const FENCE_WAIT: Duration = Duration::from_secs(1);
+    /// The points' time is logged this often, or sooner if so many ticks would not fit in the time that one has left. A
+    /// file can be undone for up to one tick less than was asked.
+    pub(crate) const TICK_SECONDS_MAX: u32 = 60;
+    pub(crate) const TICKS_MIN: u32 = 64;
+}
+
 pub(crate) mod node {
     use super::Duration;
 

@@ -26,4 +26,6 @@ pub use self::read::{Answer, DefaultProgram, DescribeProgram, Pages, Pin, ReadEr
 pub use self::screen::{Screener, ScreeningFigures};
 pub use self::subscribe::Subscription;
 pub use self::window_end::Dates;
-pub use self::write::{Drain, OutcomeUnknown, Outcomes, ReadSources, Writer};
+pub use self::write::{
+    Drain, ImportedFiles, Obstacle, OutcomeUnknown, Outcomes, PlannedUndo, ReadSources, UndoError, Writer,
+};

@@ -61,6 +61,8 @@ use crate::state::GatewayState;
 ///     numbering: "GB".parse()?,
 ///     imports_in_store_only: None,
 ///     imports_have_communities: false,
+///     undo_for: None,
+///     undo_bytes: None,
 /// };
 /// # let read_sources: tidewater_frontend::ReadSources = |_, _| unimplemented!();
 /// let gateway = Gateway::new(host, None, &config, KnownPrograms::default(), read_sources)?;

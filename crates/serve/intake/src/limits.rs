@@ -277,6 +277,12 @@ pub const WAIT_MAX: Duration = Duration::from_secs(600);
 pub const FLOOR_WAIT_MIN: Duration = Duration::from_millis(250);
 /// How long each step of an operator's order may take.
 pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
+/// How long an undo may take to read the files, to look into the store, or to be logged.
+pub const UNDO_STEP_LIMIT: Duration = Duration::from_secs(15);
+/// A file that is wrong is usually noticed on the next working day.
+pub const UNDO_FOR: Duration = Duration::from_hours(48);
+/// It holds a checkpoint of 4M subscribers and two days of 2,000 updates a second. At the full rate that would be 1.3 TB.
+pub const UNDO_BYTES: u64 = 16 << 30;
 /// A ring list longer than this counts as an inquiry.
 pub const INLINE_RINGS_MAX: usize = 1000;
 /// The threads that inquiries and exports share.

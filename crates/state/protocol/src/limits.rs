@@ -15,6 +15,14 @@ pub(crate) mod control_backups {
     pub(crate) const HOLDS_MAX: usize = 4;
 }
 
+pub(crate) mod control_undos {
+    /// Each point makes every snapshot of the control log larger. With so many, an undo replays at most about a fifth of the
+    /// time for which files are kept beyond what it must, and a file is kept that much longer at most.
+    pub(crate) const POINTS_MAX: usize = 12;
+    /// So many undos are remembered though no replay can meet them, for feeds of alerts that have been away.
+    pub(crate) const RECENT_KEPT: usize = 16;
+}
+
 pub(crate) mod control_compression {
     /// Far more than the state of the largest cluster.
     pub(crate) const BYTES_MAX: u64 = 1 << 28;

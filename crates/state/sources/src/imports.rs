@@ -104,6 +104,19 @@ impl Imports {
         }
     }
 
+    pub(super) fn undo(&mut self, position: Position, source: &Source, closed_below: u64) {
+        self.files.insert(source.clone(), Arc::new(KnownFile::undone(self.name_of(source), closed_below)));
+        self.files_changed_at = position;
+    }
+
+    pub(super) fn is_known(&self, source: &Source) -> bool {
+        self.files.contains_key(source)
+    }
+
+    pub(super) fn files(&self) -> impl Iterator<Item = (&Source, &Arc<KnownFile>)> {
+        self.files.iter()
+    }
+
     pub(super) fn is_unchanged_since(&self, position: Position) -> bool {
         position >= self.files_changed_at
     }

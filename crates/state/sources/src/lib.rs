@@ -20,6 +20,7 @@ mod supply;
 #[cfg(test)]
 mod tests;
 mod times;
+mod undo;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +46,7 @@ pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
 pub use self::supply::Supply;
 use self::times::Times;
+pub use self::undo::{FileHistory, FileStanding, Life};
 pub use self::verdict::{Intent, Verdict};
 
 /// A reservation looks at no more of its token's reserved sources than this, since a writer can make any number of them.
@@ -158,6 +160,8 @@ pub struct Sources {
     appendix: Appendix,
     #[serde(skip)]
     supply: Supply,
+    #[serde(skip)]
+    file_history: FileHistory,
 }
 
 /// What a checkpoint has of the sources after their [`Losses`]. One of an earlier build lacks it.
@@ -303,6 +307,7 @@ impl Sources {
                 }
                 self.note_files(position, based_on, files);
             }
+            SourceChange::Undo(undo) => self.undo(position, undo),
         }
     }
 
@@ -312,6 +317,7 @@ impl Sources {
             if let Some((old, new)) = self.imports.claim(source).zip(file.claim.as_ref()) {
                 self.losses.note_claim(source, old, new);
             }
+            self.file_history.note_file(position, source, self.imports.is_known(source));
         }
         self.imports.note_files(position, based_on, files);
     }
@@ -418,8 +424,8 @@ impl Sources {
 
     /// Takes these in again, from a checkpoint. One from before there were spans has no `supply`, and
     /// its files get the spans that [their records](SourceChange::Files) give them.
-    pub fn restore(&mut self, losses: Losses, appendix: Appendix, supply: Option<Supply>) {
-        (self.losses, self.appendix) = (losses, appendix);
+    pub fn restore(&mut self, losses: Losses, appendix: Appendix, supply: Option<Supply>, files: FileHistory) {
+        (self.losses, self.appendix, self.file_history) = (losses, appendix, files);
         self.supply = supply.unwrap_or_else(|| {
             let mut supply = Supply::default();
             self.imports.indexed().for_each(|(source, index)| supply.widen(source, [index.earliest, index.latest]));
@@ -617,6 +623,19 @@ impl Sources {
         let holdings = holdings.or_default();
         holdings.sources = holdings.sources.saturating_add(1);
         holdings.gaps = holdings.gaps.saturating_add(gaps);
+        self.take_from(previous, gaps);
+    }
+
+    /// Leaves a source to the next token that writes it.
+    fn disown(&mut self, source: &Source) {
+        if let Some(entry) = self.entries.get_mut(source) {
+            let (previous, gaps) = (entry.owner.take(), entry.seen.gaps());
+            self.take_from(previous, gaps);
+        }
+    }
+
+    /// Stops counting a source with so many gaps for the token that had it.
+    fn take_from(&mut self, previous: Option<Arc<str>>, gaps: u64) {
         if let Some(holdings) = previous.and_then(|previous| self.by_token.get_mut(&previous)) {
             holdings.sources = holdings.sources.saturating_sub(1);
             holdings.gaps = holdings.gaps.saturating_sub(gaps);

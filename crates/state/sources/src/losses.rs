@@ -60,6 +60,10 @@ impl Losses {
         has_room
     }
 
+    pub(super) fn has_rows_of(&self, file: &Source) -> bool {
+        self.rows.contains_key(file)
+    }
+
     /// The first stretch of a file's lost rows, from the first that has not been `sent_again`.
     pub(super) fn rows<'a>(&self, file: &Source, sent_again: impl FnOnce() -> &'a Seen) -> Option<Range<u64>> {
         let (lost, sent_again) = (self.rows.get(file)?, sent_again());

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Attributed, Batch, BulkChunk, Change, Imported, Position, Record, Source, SourceChange, Time};
 
 use super::closed::count_ids;
-use super::{Appendix, Losses, Sources, Supply};
+use super::{Appendix, FileHistory, Losses, Sources, Supply};
 
 /// Why a record has no effect at all, and uses no id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +16,7 @@ use super::{Appendix, Losses, Sources, Supply};
 pub enum Void {
     /// Its writer has been shut out of one of its sources, by a handover or by a feed.
     ShutOut,
-    /// An earlier release's feed had not seen the latest files.
+    /// An undo, or an earlier release's feed, had not seen the latest files.
     Outdated,
     /// A new call is dated within the span of the file that has this name. `index` is its place in a batch.
     MeetsFile { index: Option<usize>, name: String, span: [Time; 2] },
@@ -40,13 +40,13 @@ pub type Outcome = Result<Tally, Void>;
 
 /// All that [`Sources`] are, for a node that is to go on from them.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SourcesCopy(Sources, Losses, Appendix, Supply);
+pub struct SourcesCopy(Sources, Losses, Appendix, Supply, FileHistory);
 
 impl SourcesCopy {
     /// The sources as they were copied.
     pub fn restore(self) -> Sources {
-        let Self(mut sources, losses, appendix, supply) = self;
-        sources.restore(losses, appendix, Some(supply));
+        let Self(mut sources, losses, appendix, supply, files) = self;
+        sources.restore(losses, appendix, Some(supply), files);
         sources
     }
 }
@@ -54,7 +54,13 @@ impl SourcesCopy {
 impl Sources {
     /// For another node.
     pub fn copy(&self) -> SourcesCopy {
-        SourcesCopy(self.clone(), self.losses.clone(), self.appendix.clone(), self.supply.clone())
+        SourcesCopy(
+            self.clone(),
+            self.losses.clone(),
+            self.appendix.clone(),
+            self.supply.clone(),
+            self.file_history.clone(),
+        )
     }
 
     /// Takes in the next record as the leader does, without applying its updates to anything.
@@ -81,6 +87,7 @@ impl Sources {
             Record::Bulk(chunk @ BulkChunk { imported: Some((Imported::Refuse, span)), .. }) => {
                 self.file_met_by_chunk(chunk, *span)
             }
+            Record::Source(SourceChange::Undo(undo)) => self.void_of_undo(undo),
             Record::Source(change) => streams_met_by(change, |span| self.supply.streamed_within(span)),
             _ => None,
         };
@@ -124,6 +131,7 @@ impl Sources {
         mut apply: impl FnMut(usize, Change),
     ) -> Tally {
         let (mut tally, mut skipped_marks, mut indexes) = (Tally::default(), Vec::new(), 0..);
+        let mut skipped_times = None;
         for (source, seqs, run) in batch.runs() {
             let repeats = self.admit_counted(source, seqs, &mut tally);
             let is_streamed = !self.imports.brings_a_file(source);
@@ -136,6 +144,8 @@ impl Sources {
                     let is_imported = batch.imported.is_some() && self.supply.is_held([time; 2]);
                     tally.imported += u64::from(is_imported);
                     if is_imported && batch.imported == Some(Imported::Skip) {
+                        let [first, last] = skipped_times.unwrap_or([time; 2]);
+                        skipped_times = Some([first.min(time), last.max(time)]);
                         continue;
                     }
                     self.note_streamed([time; 2], batch.imported);
@@ -143,6 +153,7 @@ impl Sources {
                 apply(index as usize, update.change);
             }
         }
+        skipped_times.into_iter().for_each(|times| self.note_skipped_calls(times));
         self.note_skipped_marks(position, skipped_marks, skipped_marks_max);
         batch.closings.iter().for_each(|closing| self.apply(position, closing.clone()));
         tally

@@ -100,6 +100,8 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         insecure,
         imports_in_store_only: settings.imports_in_store_only,
         imports_have_communities: settings.imports_have_communities == Some(true),
+        undo_for: settings.undo_for.map(|period| period.0),
+        undo_bytes: settings.undo_size.map(|size| size.as_u64()),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

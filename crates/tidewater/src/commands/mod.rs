@@ -53,7 +53,7 @@ pub const HEADINGS: &[Heading] = &[
     ("Investigating", "clear unflag mark review rule evidence case snapshot history threshold"),
     ("Scores and programs", "train model shadow program run"),
     ("Deploying", "init coordinator worker gateway certificates token"),
-    ("Operating", "advance retire sources migration verify checksum"),
+    ("Operating", "advance retire imports sources migration verify checksum"),
     ("Recovering", "restore rebuild convert skip trust"),
     ("Other tools", "simulate bench judge kafka completions"),
 ];
@@ -65,6 +65,9 @@ pub enum Command {
     Demo(Box<demo::Arguments>),
     /// Load calls from files of CSV, JSON lines or Parquet, each row once
     Import(Box<import::Arguments>),
+    /// List the imported files, or undo an import
+    #[command(subcommand)]
+    Imports(import::undo::Arguments),
     /// Take calls from a Kafka topic, or send alerts to one
     #[command(subcommand)]
     Feed(Box<feed::Arguments>),
@@ -192,6 +195,7 @@ impl Command {
     pub fn run(self, catalog: Catalog, scorers: Scorers) -> Result<()> {
         match self {
             Self::Import(arguments) => block_on(import::run(*arguments)),
+            Self::Imports(arguments) => block_on(import::undo::run(arguments)),
             Self::Feed(arguments) => block_on(feed::run(*arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Get(arguments) => block_on(get::run(arguments)),

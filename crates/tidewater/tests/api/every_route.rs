@@ -111,6 +111,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/rules/check" => {
             [4_096, 20_000].map(|count| json(json!({ "rule": { "when": "flagged" }, "ids": vec![1; count] }))).into()
         }
+        "POST /v1/imports/{file}/undo" => [399, 50_000].map(|count| json(json!({ "with": names(count) }))).into(),
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {
             let index = Some(FileIndex { earliest: 0, latest: u32::MAX, line: MAX });
@@ -183,6 +184,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/cases/{case}/members"
         | "GET /v1/rings/{label}/evidence"
         | "GET /v1/sources"
+        | "GET /v1/imports"
         | "GET /v1/imports/spans"
         | "GET /v1/log/end"
         | "GET /v1/imports/saved"

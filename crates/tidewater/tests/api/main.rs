@@ -67,6 +67,7 @@ mod spans;
 mod store_only;
 mod surges;
 mod trimming;
+mod undo;
 mod verify;
 mod ways_back;
 mod whole_imports;

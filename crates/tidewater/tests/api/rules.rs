@@ -166,6 +166,27 @@ async fn follow_alerts(has_repairs: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_undo_withdraws_the_alerts_that_its_file_has_raised_and_no_other() {
+    let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
+    let mut feed = webhook.feed(&cluster, "--threshold 2 --column out_degree");
+    std::fs::write(cluster.dir().join("wrong"), "src,dst,time\n1,100,50\n1,101,50\n").unwrap();
+    run(&cluster, &["import", "wrong"]).unwrap();
+    let mut next = || std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
+    let raised = next();
+    apply(&cluster, "true", &calls(2, 100..102, 60)).await;
+    assert_eq!([&raised["id"], &next()["id"]], [1, 2]);
+    feed.crash();
+    run(&cluster, &["imports", "undo", "wrong"]).unwrap();
+    let _feed = webhook.feed(&cluster, "--threshold 2 --column out_degree");
+    let mut next = || std::iter::repeat_with(|| webhook.next()).find(|record| record["type"] != "gap").unwrap();
+    let withdrawn = next();
+    assert_eq!([&withdrawn["alert_id"], &withdrawn["closed_by"]], [&raised["alert_id"], &json!("undo")]);
+    apply(&cluster, "verdict", &[Change::Flag(2)]).await;
+    let last = next();
+    assert_eq!(json!([last["id"], last["closed_by"]]), json!([2, "mark"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_threshold_is_such_a_rule_and_a_webhook_that_refuses_loses_nothing() {
     let (cluster, mut webhook) = (start(&["--workers", "1", "--programs", "degrees"]).await, Webhook::start());
     let mut feed = webhook.feed(&cluster, "--threshold 3 --column out_degree");

@@ -112,6 +112,24 @@ async fn every_documented_operation_needs_its_role() {
     }
 }
 
+#[tokio::test]
+async fn only_an_admin_replaces_a_file_which_may_be_another_tokens_and_the_audit_log_names_it() {
+    let guarded = Guarded::start().await;
+    let (cluster, [_, writer, admin]) = (&guarded.cluster, &guarded.tokens);
+    let authority = guarded.secrets.path().join("authority.pem");
+    let import = |token, weight, more: &[&str]| {
+        fs::write(cluster.dir().join("calls"), format!("src,dst,weight,time\n1,2,{weight},50\n")).unwrap();
+        let access = ["--url", &cluster.gateways()[0], "--ca", authority.to_str().unwrap(), "--token", token];
+        run(cluster, &[&["import", "calls"], more, &access].concat())
+    };
+    import(writer, 1, &[]).unwrap();
+    assert!(import(writer, 2, &["--replaces=calls"]).unwrap_err().contains("needs the role admin"));
+    assert!(import(admin, 2, &["--replaces=calls"]).unwrap().contains("Imported 1 rows"));
+    let lines = guarded.audit_log().into_iter().filter(|line| line["action"] == "undo_import");
+    let lines = Vec::from_iter(lines.map(|line| format!("{} {} {}", line["who"], line["file"], line["rows"])));
+    assert_eq!(lines, [r#""Ada" "calls" 1"#]);
+}
+
 /// The first record that a TLS client sends.
 async fn tls_greeting(client: reqwest::Client) -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

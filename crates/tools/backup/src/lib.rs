@@ -26,7 +26,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_command::connection::Connection;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_model::{Omission, Position, Record, SourceChange};
 use tidewater_past::SavedFile;
 use tidewater_protocol::control::{
     BackupsBegun, Choices, Declaration, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules,
@@ -201,6 +201,19 @@ pub async fn write(
     }
 }
 
+/// A restored cluster could not carry out an undo of files that the checkpoint at `saved` has. A hold has no such
+/// checkpoint, unless the undo came about as it was taken.
+fn omit_undo_of_saved_rows(record: Record, saved: Position) -> Record {
+    match &record {
+        Record::Source(SourceChange::Undo(undo)) if undo.files.iter().any(|file| file.began <= saved) => {
+            let reason =
+                "it undoes an import that the checkpoint still has; try again once results show the undo".into();
+            Record::Omitted(Omission { reason, may_lose_updates: true, is_accepted: false })
+        }
+        _ => record,
+    }
+}
+
 /// A backup that has no manifest yet.
 struct Draft<'a, O> {
     origin: &'a O,
@@ -303,7 +316,7 @@ impl<O: Origin> Draft<'_, O> {
             let exported = log.try_next().await?.with_context(|| format!("the log ends before position {position}"))?;
             let Exported { record, object } = exported;
             let mut bytes = as_logged(record);
-            match (Record::decode(&bytes)?, object) {
+            match (omit_undo_of_saved_rows(Record::decode(&bytes)?, after), object) {
                 (Record::Omitted(omission), _) => {
                     let Omission { reason, may_lose_updates, is_accepted } = &omission;
                     ensure!(

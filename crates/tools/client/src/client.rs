@@ -6,6 +6,7 @@
 mod endpoints;
 mod queries;
 mod rules;
+mod undo;
 pub(crate) mod writes;
 
 use std::ops::RangeInclusive;

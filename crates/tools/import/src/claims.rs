@@ -136,7 +136,9 @@ pub async fn note(
         };
         let has_effect = record.files.keys().all(is_as_noted);
         let is_overtaken = now.changed_since(known).any(|(source, entry)| {
-            !(has_effect && is_as_noted(source)) && targets.iter().any(|own| own.source == *source || own.meets(entry))
+            // Nothing is left to tell whether a file that has been undone met a target.
+            let is_met = |own: &Target| own.source == *source || own.meets(entry) || entry.file.is_undone();
+            !(has_effect && is_as_noted(source)) && targets.iter().any(is_met)
         });
         *known = now;
         if has_effect || is_overtaken {

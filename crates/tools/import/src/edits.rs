@@ -1,7 +1,7 @@
 //! Telling an edited file from another export that shares rows with it.
 //!
-//! Calls cannot be taken back. So whatever is done about the rows that are equal, a corrected row would count beside the one
-//! that it corrects, and an edit is refused under every option.
+//! Whatever is done about the rows that are equal, a corrected row would count beside the one that it corrects. So an edit
+//! is refused unless it replaces the other file.
 
 use std::cmp::Ordering;
 
@@ -276,9 +276,9 @@ impl Pair<'_> {
             let otherwise =
                 if self.has_same_path() { ". If this is another export, give it a name of its own" } else { "" };
             bail!(
-                "{path}: it is an edit of {name}: {} rows are the same, and others were changed or deleted. Calls cannot \
-                 be taken back, so a corrected row would count beside the one that it corrects. Import calls that were \
-                 missing as a file of their own{otherwise}",
+                "{path}: it is an edit of {name}: {} rows are the same, and others were changed or deleted. A corrected \
+                 row would count beside the one that it corrects. Give --replaces and that file's name, or import calls \
+                 that were missing as a file of their own{otherwise}",
                 HumanCount(shared)
             );
         }
@@ -338,8 +338,8 @@ impl Pair<'_> {
         };
         ensure!(
             likeness.rows < other.count.max(TELLING_ROWS_MIN),
-            "{}: it has the {what}. Calls cannot be taken back, so corrected rows would count beside the old ones. Give \
-             --anyway if all of these are different calls",
+            "{}: it has the {what}. Corrected rows would count beside the old ones. Give --replaces and that file's \
+             name, or --anyway if all of these are different calls",
             self.target.file.path().display(),
         );
         Ok(())

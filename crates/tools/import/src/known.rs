@@ -96,7 +96,8 @@ impl Entry {
         let options = then.map_or(String::new(), |then| format!(" It was read with {then} then."));
         format!(
             "{}: it has the calls of {}, but with other fields or weights.{options} A call keeps those that it was first \
-             imported with, so these would be lost. Import the file as it was, or make its new rows a file of their own",
+             imported with, so these would be lost. Give --replaces and that file's name, import the file as it \
+             was, or make its new rows a file of their own",
             file.path().display(),
             self.describe()
         )
@@ -216,6 +217,12 @@ impl KnownFiles {
         !file.version().is_none_or(is_claimed)
     }
 
+    /// Whether the target's file has been undone since it was assigned.
+    pub fn has_undone(&self, target: &Target) -> bool {
+        let now = self.entries.get(&target.source);
+        now.is_some_and(|now| now.file.is_undone() && now.seq_offset() > target.entry.seq_offset())
+    }
+
     /// Whether all of the file's rows are applied, or were left out.
     pub fn has_applied(&self, file: &CheckedFile) -> bool {
         file.version().is_some_and(|version| {
@@ -304,11 +311,14 @@ fn add_version(
     let Some((source, beginning, contents)) = continued else {
         let [high, low] = version.hash;
         let source = Source::new(format!("{}{high:016x}{low:016x}", KnownFile::SOURCE_PREFIX))?;
-        ensure!(
-            !entries.contains_key(&source),
-            "{}: its source, {source}, stands for another file",
-            file.path().display()
-        );
+        if let Some(earlier) = entries.get(&source) {
+            ensure!(
+                earlier.file.is_undone(),
+                "{}: its source, {source}, stands for another file",
+                file.path().display()
+            );
+            described.claim.iter_mut().for_each(|claim| claim.seq_offset = earlier.seq_offset());
+        }
         entries.insert(source.clone(), Entry { file: described, applied: 0, has_gaps: false, lost_below: None });
         return Ok(source);
     };

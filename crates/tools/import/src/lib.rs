@@ -5,8 +5,8 @@
 //! rows are the ids of one source, so a file that has grown adds only its new rows, and an import that was interrupted
 //! goes on where it stopped. `step` has the order of the steps, and `session` takes them.
 //!
-//! Calls cannot be taken back, so whatever could drop or double one is refused first: equal rows and ids (`refusals`),
-//! corrected files (`edits`), and rows that another file has under other options (`misread`).
+//! Whatever could drop or double a call is refused first: equal rows and ids (`refusals`), corrected files (`edits`), and
+//! rows that another file has under other options (`misread`). A whole file can be taken out or replaced (`undo`).
 
 // Its `println` and `eprintln` take the place of the standard ones.
 #[macro_use]
@@ -40,6 +40,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 mod turns;
+pub mod undo;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -59,6 +60,7 @@ pub use self::local::{LocalImport, LocalOptions};
 use self::reading::GivenReading;
 use self::search::Probes;
 use self::session::{EqualRows, Options, Report, Session};
+use self::undo::Replaced;
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -107,6 +109,12 @@ pub struct Arguments {
     /// Take only the rows that are dated before this time, such as 2026-03-01T00:00:00Z, from which on a feed sends the calls
     #[arg(long, value_name = "TIME", value_parser = dates::parse_time)]
     before: Option<Time>,
+    /// Undo the imported file of this name or source, once the new files have passed every check. It needs an admin's token
+    #[arg(long, value_name = "NAME", conflicts_with = "reindex")]
+    replaces: Vec<PathBuf>,
+    /// Replace it though another file or a stream has left calls out because it had them
+    #[arg(long, requires = "replaces")]
+    accept_loss: bool,
     /// Make the index of these files again, if they were imported before and the store has lost or damaged it
     #[arg(long)]
     reindex: bool,
@@ -174,8 +182,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
     let equal_rows = EqualRows::of(same_calls, anyway);
     let prepare = async {
-        let known = KnownFiles::read(&client, 0).await?;
+        let mut replaced = None;
+        if !arguments.replaces.is_empty() {
+            replaced = Some(Replaced::plan(&client, &arguments.replaces, arguments.accept_loss).await?);
+        }
+        let mut known = KnownFiles::read(&client, 0).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
+        replaced.take_if(|replaced| replaced.are_among(&files, &known));
+        if let Some(replaced) = &replaced {
+            known = replaced.leave_out_of(known);
+            let probes = Probes::of(known.files());
+            files = block_in_place(|| for_each(files, |file| file.check_again(|_| (), &probes)))?;
+        }
         let probes = Probes::of(known.files());
         let mut early = describe_early(&files, rules.bounds);
         if let Some(bounds) = rules.bounds
@@ -194,11 +212,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let is_all_cut_off = files.iter().all(|file| file.summary().rows == 0)
             && files.iter().any(|file| file.summary().rows_cut_off > 0);
         ensure!(!is_all_cut_off, "no row is dated before the time of --before");
+        replaced.iter().try_for_each(|_| Replaced::ensure_replaced_by(&files))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         let lost = lost_contents::find_in_released(&client, &known, &files).await?;
-        anyhow::Ok((known, files, early, lost))
+        anyhow::Ok((known, files, replaced, early, lost))
     };
-    let (known, mut files, early, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
+    let (known, mut files, replaced, early, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
     for file in &files {
         let convention = file.summary().convention.map(|convention| convention.describe().into());
         for note in skipped_lines_note(file.summary().lines_skipped).into_iter().chain(convention) {
@@ -211,7 +230,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let options = Options { equal_rows, rejects: rejects.clone(), too_old, not_streamed, bulk, reindex };
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
     let Report { counts, position, rechecked, contents_left_out } =
-        Session::new(client.clone(), options, known, wanted).run().await?;
+        Session::new(client.clone(), options, known, wanted).replacing(replaced).run().await?;
     client.await_saved_import_of(rows).await.context("no checkpoint holds the rows yet; run this again")?;
     for file in &mut files {
         rechecked.get(file.path()).into_iter().for_each(|again| file.clone_from(again));

@@ -114,7 +114,7 @@ pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], tallies: &Ta
     bail!(
         "{place}: {shares}, and would be lost. The ids may have been rounded, or be counted anew by each switch or each \
          day. Give --id a field that no two calls share, or import without it. If those records correct earlier ones, \
-         which cannot be taken back, set them aside with --rejects FILE"
+         import the whole corrected file with --replaces, or set them aside with --rejects FILE"
     )
 }
 

@@ -24,6 +24,7 @@ use super::known::{KnownFiles, Target};
 use super::search::Probes;
 use super::send::Outbox;
 use super::step::{Step, Tried};
+use super::undo::Replaced;
 use super::{PATIENCE, contested, edits, lost_contents, misread, refusals, rejects, released, send, shifted, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
@@ -90,7 +91,17 @@ pub struct Session {
     report: Report,
     /// By which all that has been sent is durable.
     position: Position,
+    /// The files to undo before anything is sent. Until then `known` is as if they were gone.
+    replaced: Option<Replaced>,
+    has_undone: bool,
+    /// Those of the last step.
+    targets: Vec<Target>,
 }
+
+/// An admin has undone a file of this import. To go on would bring it back.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: it was undone while it was being imported, so none of its rows count. Any other files may be incomplete", .0.display())]
+struct UndoneMeanwhile(PathBuf);
 
 impl Session {
     /// The files have been checked against `known`.
@@ -108,7 +119,15 @@ impl Session {
             horizon: Horizon::default(),
             report: Report::default(),
             position: 0,
+            replaced: None,
+            has_undone: false,
+            targets: Vec::new(),
         }
+    }
+
+    /// The same, in place of these files.
+    pub fn replacing(self, replaced: Option<Replaced>) -> Self {
+        Self { replaced, ..self }
     }
 
     pub async fn run(mut self) -> Result<Report> {
@@ -116,7 +135,10 @@ impl Session {
             match self.step().await {
                 Ok(true) => return Ok(Report { position: self.known.position, ..self.report }),
                 Ok(false) => {}
-                Err(error) if self.report.counts.sent == 0 => return Err(error.context(NOTHING_IMPORTED)),
+                Err(error) if error.is::<UndoneMeanwhile>() => return Err(error),
+                Err(error) if self.report.counts.sent == 0 && !self.has_undone => {
+                    return Err(error.context(NOTHING_IMPORTED));
+                }
                 Err(error) => {
                     return Err(
                         error.context("the import stopped part way; run it again, and each row will apply once")
@@ -129,15 +151,23 @@ impl Session {
     /// Says whether there is nothing left to do.
     async fn step(&mut self) -> Result<bool> {
         if !std::mem::take(&mut self.is_known_current) {
-            self.known = KnownFiles::read(&self.client, self.position).await?;
+            let known = KnownFiles::read(&self.client, self.position).await?;
+            self.known = self.replaced.iter().fold(known, |known, replaced| replaced.leave_out_of(known));
+        }
+        if let Some(undone) = self.targets.iter().find(|target| self.known.has_undone(target)) {
+            bail!(UndoneMeanwhile(undone.file.path().into()));
         }
         block_in_place(|| self.search(false))?;
         let targets = self.known.assign(&self.files)?;
+        if self.replaced.is_none() {
+            self.targets.clone_from(&targets);
+        }
         // A shorter version of another file would pass for a new one, once the cluster had forgotten it.
         self.files = targets.iter().map(|target| target.file.clone()).collect();
 
         self.tried.has_waited_enough = Instant::now() >= self.courtesy_ends;
         match Step::next(&self.known, &targets, &self.tried, self.options.reindex) {
+            Step::Done if self.replaced.is_some() => self.undo_replaced().await?,
             Step::Resend(unfinished) => self.finish_claimed(&unfinished).await?,
             Step::Reindex(unindexed) => {
                 for target in &unindexed {
@@ -154,6 +184,16 @@ impl Session {
             Step::Done => return Ok(true),
         }
         Ok(false)
+    }
+
+    async fn undo_replaced(&mut self) -> Result<()> {
+        if let Some(replaced) = self.replaced.take() {
+            let undoing = replaced.undo(&self.client).await;
+            // A refusal has changed nothing. After any other failure that is not known.
+            self.has_undone = !undoing.as_ref().is_err_and(is_refusal);
+            self.position = self.position.max(undoing?);
+        }
+        Ok(())
     }
 
     /// Reads the files that have new rows again, if there is anything that they have not been searched for.
@@ -237,6 +277,9 @@ impl Session {
             let spans = self.client.import_spans(self.known.position).await?;
             refusals::ensure_unstreamed(&self.known, targets, &spans.streamed, self.horizon.expired)?;
             contested::ensure_none(&self.client, targets, &comparison.shared, &spans.contested).await?;
+        }
+        if self.replaced.is_some() {
+            return self.undo_replaced().await;
         }
         let targets = &self.note_leanings(targets, &comparison);
         let shared = comparison.shared;
@@ -377,6 +420,10 @@ impl Session {
 
 fn latest_versions<'a>(files: impl Iterator<Item = &'a KnownFile>) -> BTreeSet<FileVersion> {
     files.filter_map(|file| file.versions.last().copied()).collect()
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.status < 500)
 }
 
 fn is_forbidden(error: &anyhow::Error) -> bool {

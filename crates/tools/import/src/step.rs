@@ -43,7 +43,8 @@ impl Step {
         let those = |is_meant: &dyn Fn(&Target) -> bool| {
             Some(Vec::from_iter(targets.iter().filter(|target| is_meant(target)).cloned())).filter(|it| !it.is_empty())
         };
-        let needs_index = |entry: &Entry| reindex || entry.file.claim.is_none() || entry.file.index.is_none();
+        let needs_index =
+            |Entry { file, .. }: &Entry| !file.is_undone() && (reindex || file.claim.is_none() || file.index.is_none());
         if let Some(unfinished) = those(&|target| !target.unsent_rows().is_empty()) {
             return Self::Resend(unfinished);
         }

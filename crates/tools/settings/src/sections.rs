@@ -310,6 +310,13 @@ pub struct Gateway {
     /// the workers until there are more [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_HAVE_COMMUNITIES", value_name = "BOOL")]
     pub imports_have_communities: Option<bool>,
+    /// For how long an imported file can be undone. The store keeps a checkpoint from before it, and the log since [default: 2d]
+    #[arg(long, env = "TIDEWATER_UNDO_FOR", value_name = "DURATION")]
+    pub undo_for: Option<Written<Period>>,
+    /// The most that those may take of the store. Beyond it the oldest files can no longer be undone, and with 0 none can
+    /// [default: 16GiB]
+    #[arg(long, env = "TIDEWATER_UNDO_SIZE", value_name = "SIZE")]
+    pub undo_size: Option<Written<ByteSize>>,
     /// Compress what goes into a replicated log. That saves two fifths of its disks and links, and costs every reader
     /// some CPU [default: true, unless all coordinators are on loopback]
     #[arg(long, env = "TIDEWATER_COMPRESS_LOG", value_name = "BOOL")]

@@ -10,7 +10,7 @@ use tidewater_client::{Client, Error, Log, Wanted};
 use tidewater_model::export::LogEntry;
 use tidewater_model::{Attributed, Inserts, Position, Record, Time};
 use tidewater_protocol::control::{Checkpoint, Held};
-use tidewater_reference::{Graph, Snapshot};
+use tidewater_reference::{Graph, Snapshot, Undone};
 use tidewater_worker::checkpoint::portable::{self, Saved};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -27,12 +27,31 @@ pub struct Replayed {
     pub skipped: Vec<Position>,
 }
 
+/// What one reading of the log has come to.
+enum Pass {
+    /// The graph, and the positions that were skipped.
+    Done(Box<Snapshot>, Vec<Position>),
+    /// It has applied some of these rows.
+    Outdated(Vec<Undone>),
+}
+
 pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Replayed> {
-    let ((graph, later), trusted) = match from_the_start(client, held, cutoff).await? {
-        Some(replayed) => (replayed, None),
-        None => {
-            let (graph, saved, log) = load_oldest(client, held, cutoff).await?;
-            (apply(graph, log, saved).await?, Some(saved))
+    // Only the log is believed about what is undone, so one that has an undo is read twice.
+    let mut undone = Vec::new();
+    let (graph, later, trusted) = loop {
+        let (pass, trusted) = match from_the_start(client, held, cutoff, &undone).await? {
+            Some(pass) => (pass, None),
+            None => {
+                let (graph, saved, log) = load_oldest(client, held, cutoff).await?;
+                let has_rows = undone.iter().any(|(_, positions)| positions.start <= saved && saved < positions.end);
+                ensure!(!has_rows, "an import has been undone meanwhile; try again");
+                undone.retain(|(_, positions)| positions.end > saved);
+                (apply(graph.withholding(undone), log, saved).await?, Some(saved))
+            }
+        };
+        match pass {
+            Pass::Done(graph, later) => break (*graph, later, trusted),
+            Pass::Outdated(found) => undone = found,
         }
     };
     let after = trusted.unwrap_or(0);
@@ -44,12 +63,13 @@ pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Re
 }
 
 /// Applies the whole log, unless it is trimmed. A hold keeps only what follows its checkpoints, so a trim may come at any time.
-async fn from_the_start(client: &Client, held: &Held, cutoff: Position) -> Result<Option<(Snapshot, Vec<Position>)>> {
+async fn from_the_start(client: &Client, held: &Held, cutoff: Position, undone: &[Undone]) -> Result<Option<Pass>> {
     let log = client.log(cutoff).await;
     if is_trimmed(&log) {
         return Ok(None);
     }
-    match apply(Graph::new(held.settings.window), log.context("cannot read the log")?, 0).await {
+    let graph = Graph::new(held.settings.window).withholding(undone.into());
+    match apply(graph, log.context("cannot read the log")?, 0).await {
         Err(_) if is_trimmed(&client.log(cutoff).await) => Ok(None),
         replayed => replayed.map(Some),
     }
@@ -101,6 +121,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         graph.note_claims(sequencer.claims());
         sequencer.indexed_files().for_each(|(source, index)| graph.note_index(source, index));
         graph.note_spans(sequencer.known_files(), sequencer.supply().files(), sequencer.supply().streamed());
+        graph.note_relied_on(sequencer.files_relied_on());
         portable::contents(&checkpoint, &objects, window, |saved| match saved {
             Saved::Change(change) => graph.change(change),
             Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),
@@ -111,13 +132,13 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
     .await?
 }
 
-/// Applies the records after `position`. Returns the graph, and those of them that were skipped.
-async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
+/// Applies the records after `position`.
+async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<Pass> {
     let (sender, mut receiver) = mpsc::channel::<Vec<(Attributed, Inserts)>>(2);
     let snapshot = spawn_blocking(move || {
         let records = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
         graph.on_all_cores(|graph| records.for_each(|(record, edges)| graph.apply_attributed(&record, &edges)));
-        graph.snapshot()
+        graph.outdated_by().map_or_else(|| Ok(graph.snapshot()), Err)
     });
     let (mut records, mut skipped) = (Vec::new(), Vec::new());
     let mut updates = 0;
@@ -138,5 +159,5 @@ async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result
     }
     sender.send(records).await?;
     drop(sender);
-    Ok((snapshot.await?, skipped))
+    Ok(snapshot.await?.map_or_else(Pass::Outdated, |graph| Pass::Done(Box::new(graph), skipped)))
 }

@@ -89,6 +89,7 @@ pub(crate) fn litter(cluster: &Cluster) -> Option<String> {
     };
     let kept: Vec<String> = control
         .checkpoints()
+        .chain(control.undo_points().iter().filter_map(|point| point.checkpoint.as_ref()))
         .cloned()
         .flat_map(prefixes)
         .chain(["log/".into(), "clusters/".into(), ANCHORS.into()])

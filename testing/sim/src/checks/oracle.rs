@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewater_model::{Attributed, Inserts, Omission, Position, Record};
+use tidewater_model::{Attributed, Inserts, Omission, Position, Record, Time};
 use tidewater_programs::{ProgramSpec, Row, row};
 use tidewater_reference::{Graph, Program, Snapshot, Trees};
 
@@ -13,11 +13,12 @@ use crate::echo::Echo;
 use crate::poll::Poll;
 use crate::world::Logged;
 
-/// Goes through the log once, forwards.
+/// Goes through the log forwards, and begins again at each undo.
 pub(crate) struct Oracle {
     log: Vec<Logged>,
     objects: BTreeMap<String, Bytes>,
     skips: BTreeSet<Position>,
+    window: Option<Time>,
     graph: Graph,
     position: Position,
     truth: Truth,
@@ -40,9 +41,18 @@ pub(super) struct Results {
 
 impl Oracle {
     pub(crate) fn new(cluster: &Cluster) -> Self {
-        let graph = Graph::new(cluster.setup.lock().settings.window);
+        let window = cluster.setup.lock().settings.window;
+        let graph = Graph::new(window);
         let (log, objects) = (cluster.world.updates.records(), cluster.history.objects.lock().clone());
-        Self { log, objects, skips: cluster.history.skips.lock().clone(), truth: Truth::of(&graph), graph, position: 0 }
+        Self {
+            log,
+            objects,
+            skips: cluster.history.skips.lock().clone(),
+            truth: Truth::of(&graph),
+            window,
+            graph,
+            position: 0,
+        }
     }
 
     pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
@@ -72,6 +82,9 @@ impl Oracle {
                 _ => Inserts::default(),
             };
             self.graph.apply_attributed(&logged, &edges);
+            if let Some(undone) = self.graph.outdated_by() {
+                (self.graph, self.position) = (Graph::new(self.window).withholding(undone), 0);
+            }
         }
     }
 

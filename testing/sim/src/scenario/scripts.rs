@@ -18,6 +18,8 @@ impl Scenario {
             Self::StormFields | Self::StormScoredFields => storm::with_imports(load).boxed_local(),
             Self::WaitingFields => leaps::wrong_dates(load).boxed_local(),
             Self::Screenings => unreachable!("it plays the script of another scenario"),
+            Self::StormUndos => undos::in_a_storm(load).boxed_local(),
+            Self::TrimmedUndos => undos::after_a_trim(load).boxed_local(),
             Self::StormSpans => storm::with_spans(load).boxed_local(),
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).boxed_local(),
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion | Self::StormConverging => {

@@ -25,6 +25,12 @@ impl Scenario {
         match self {
             Self::CalmFields => return fields::setup(Self::Calm.setup(rng), rng),
             Self::StormSpans => return Setup { has_spans: true, ..Self::StormFields.setup(rng) },
+            Self::StormUndos => return undos::setup(pick(rng, [Self::StormFields, Self::ImportStorm]).setup(rng), rng),
+            Self::TrimmedUndos => {
+                let mut setup = Self::StormUndos.setup(rng);
+                (setup.settings.trim_after, setup.settings.limits.deltas_max) = (Some(Duration::ZERO), 4);
+                return setup;
+            }
             Self::StormFields => return fields::setup(Self::ImportStorm.setup(rng), rng),
             Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
             Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),

@@ -4,13 +4,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::{join, join_all, pending, select};
 use tidewater_model::{Attributed, Record, SourceChange};
 
 use super::scripted::healing::aftershock;
 use crate::amender::keep_amending;
-use crate::checks::{PATIENCE, Verdict, present, recoverable, recovery, require};
+use crate::checks::{PATIENCE, Verdict, Violation, present, recoverable, recovery, require};
 use crate::cluster::GATEWAYS;
 use crate::faults::{Fault, any};
 use crate::load::Load;
@@ -24,6 +25,13 @@ const LENGTHS: (Duration, Duration) = (Duration::from_millis(100), Duration::fro
 const AIM_LIMIT: Duration = Duration::from_secs(4);
 
 pub(super) async fn run(load: &Load) -> Verdict {
+    let mut rng = harm(load).await?;
+    recover(load).await?;
+    if rng.u8(..8) == 0 { aftershock(load).await } else { Ok(()) }
+}
+
+/// The storm itself. Returns its generator, for what is drawn after it.
+pub(super) async fn harm(load: &Load) -> Result<Rng, Violation> {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     // Faults in one series follow each other closely enough to hit the recovery from the last; series overlap.
     let series = async |length: usize| {
@@ -56,9 +64,12 @@ pub(super) async fn run(load: &Load) -> Verdict {
     let amending = async { if is_amended { keep_amending(cluster).await } else { pending().await } };
     let faults = async { drop(select(pin!(faults), pin!(join(greed, amending))).await) }.map(Ok);
     load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
-    require!("progress", world.within(PATIENCE, end_imports(load)).await.is_some(), "no write is taken");
-    recovery(load).await?;
-    if rng.u8(..8) == 0 { aftershock(load).await } else { Ok(()) }
+    Ok(rng)
+}
+
+pub(super) async fn recover(load: &Load) -> Verdict {
+    require!("progress", load.cluster.world.within(PATIENCE, end_imports(load)).await.is_some(), "no write is taken");
+    recovery(load).await
 }
 
 /// The writers declare imports, which the leader previews and waits for.

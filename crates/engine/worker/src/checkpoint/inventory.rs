@@ -38,6 +38,7 @@ impl Inventory {
             let asking = async {
                 loop {
                     control.host().runtime.sleep(ROOM_PAUSE).await;
+                    note(control.read(|state| lone_base_after_undo(state, replica, epoch)));
                     let base = control.read(|state| base_that_holds_log(state, replica, epoch));
                     if base.is_some() && control.host().updates.is_filling().await {
                         note(base);
@@ -57,6 +58,13 @@ impl Inventory {
 
 fn newest_of(replica: &ReplicaState, epoch: u64) -> Option<&Checkpoint> {
     replica.checkpoints.first().filter(|newest| newest.epoch.number == epoch)
+}
+
+/// The newest base, if an undo has outdated the checkpoint that should stand in for it.
+fn lone_base_after_undo(state: &ControlState, replica: usize, epoch: u64) -> Option<u64> {
+    let own = state.replica(replica);
+    let newest = newest_of(own, epoch)?;
+    own.checkpoints.iter().any(|kept| state.has_undone_rows(kept.cutoff)).then_some(newest.base)
 }
 
 /// The newest base, if only another would let more of the log be trimmed.

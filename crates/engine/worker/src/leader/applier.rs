@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewater_exchange::{Channel, Outbox, SendBuffers};
 use tidewater_host::{Host, LogError, LogName, RETRY_PAUSE};
-use tidewater_model::{CallRecord, Change, Position, Record, Update};
-use tidewater_protocol::control::{ControlState, Turns};
+use tidewater_model::{CallRecord, Change, Omission, Position, Record, SourceChange, Update};
+use tidewater_protocol::control::{ControlState, LoggedUndo, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::log_fault::trial;
@@ -71,6 +71,8 @@ pub(super) struct LogApplier {
     call_records: SendBuffers,
     mark_notes: MarkNotes,
     conditions: SentConditions,
+    /// The undo that has ended this epoch, since its files are in the graph.
+    unforeseen_undo: Option<LoggedUndo>,
 }
 
 /// Where the next wave is to come from.
@@ -119,7 +121,7 @@ impl LogApplier {
         host: &Host,
         epoch: &Arc<Epoch>,
         control: &ControlState,
-        sequencer: Sequencer,
+        mut sequencer: Sequencer,
         read_ahead_bytes_max: u64,
     ) -> Self {
         let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
@@ -129,12 +131,15 @@ impl LogApplier {
             checksum: declared.log_checksum,
             ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
         };
+        sequencer.foresee(control.undos_after(sequencer.position()));
+        // Before the last undo, a graph without its files is no cutoff's.
+        let undo = control.undos_after(inherited.until.max(sequencer.position())).last();
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             inherited,
             inherited_record_id: declared.record_id,
-            awaited: inherited,
+            awaited: undo.map_or(inherited, |undo| Stretch::of(undo.record)),
             log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
@@ -153,6 +158,7 @@ impl LogApplier {
             examined: 0,
             call_records: SendBuffers::default(),
             mark_notes: MarkNotes::default(),
+            unforeseen_undo: None,
         }
     }
 
@@ -357,9 +363,10 @@ impl LogApplier {
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
+        let examined = self.examined;
         let is_removal = |update: &Update| matches!(update.change, Change::Expire { .. });
         let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
-            Record::Bulk(chunk) => logged.position == self.examined || !sequencer.doubts_latest(chunk),
+            Record::Bulk(chunk) => logged.position == examined || !sequencer.doubts_latest(chunk),
             Record::Batch(batch) => chunks == 0 || !batch.updates.iter().any(is_removal),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
@@ -370,6 +377,7 @@ impl LogApplier {
                 let how = format!("the records up to position {} differ", logged.position);
                 return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.inherited)));
             }
+            self.check_undo(&logged)?;
             if let Some(full_run) = &mut self.full_run {
                 let effective = self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
                 full_run.note_updates(effective);
@@ -401,6 +409,32 @@ impl LogApplier {
         }
         let times = time_before..self.sequencer.stream_time();
         Ok(Wave { purpose: Purpose::Apply, is_full_run: self.full_run.is_some(), chunks, times, plan: None })
+    }
+
+    /// Fails unless the record that has just been entered is an undo just if this epoch has foreseen one there.
+    fn check_undo(&mut self, logged: &Logged) -> Result<(), EpochError> {
+        let record = RecordId { position: logged.position, checksum: logged.checksum };
+        let foreseen = self.sequencer.undos_ahead().first().map(|undo| undo.record);
+        match (&logged.record, foreseen.filter(|foreseen| foreseen.position == record.position)) {
+            (Record::Source(SourceChange::Undo(undo)), None) => {
+                self.unforeseen_undo = Some(LoggedUndo { record, files: undo.files.clone() });
+                Err(EpochError::Superseded)
+            }
+            (Record::Source(SourceChange::Undo(_)), foreseen) if foreseen == Some(record) => Ok(()),
+            (_, Some(_)) if record.position > self.inherited.until => {
+                let reason = "it is not the undo that the control log has there".into();
+                Err(EpochError::Unreadable(
+                    record.position,
+                    Omission { reason, may_lose_updates: true, is_accepted: false },
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The undo on which the last wave has failed, if it has. The control log must be told.
+    pub(super) fn take_unforeseen_undo(&mut self) -> Option<LoggedUndo> {
+        self.unforeseen_undo.take()
     }
 
     /// Sends the fields and the notes that go with the wave that was just taken.
@@ -475,7 +509,8 @@ impl LogApplier {
         if let Some(Logged { position, record: Record::Bulk(chunk), .. }) = self.backlog.front_mut()
             && self.sequencer.doubts_latest(chunk)
         {
-            let rows = read_chunk(&self.host, self.epoch.cluster, *position, chunk).await?;
+            let is_before_undo = !self.sequencer.undos_ahead().is_empty();
+            let rows = read_chunk(&self.host, self.epoch.cluster, *position, is_before_undo, chunk).await?;
             (chunk.latest, self.examined) = (self.sequencer.latest_new(chunk, &rows.edges), *position);
         }
         Ok(())

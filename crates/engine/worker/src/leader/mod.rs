@@ -179,6 +179,9 @@ impl Leader {
     /// there is something to do.
     pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
+        if let Some(undo) = self.applier.take_unforeseen_undo() {
+            self.control.propose(&ControlRecord::Undo(undo)).await?;
+        }
         // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
         if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_superseded(&self.epoch).await? {
             return Err(EpochError::Superseded);

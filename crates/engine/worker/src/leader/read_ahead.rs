@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
+use tidewater_cluster::log::BeforeLeaps;
 use tidewater_host::{Entry, Host, Log, LogError, LogReader, Task, Watched};
 use tidewater_model::hash::checksum;
 use tidewater_model::{Attributed, Dating, Omission, Position, Record, Update};
@@ -52,7 +53,11 @@ impl ReadAhead {
         // A record from before a restore was never in this cluster's own log, and so says nothing about it.
         let last_checksum = (sequencer.position() > control.restored_cutoff()).then(|| sequencer.last_checksum());
         let resume = (sequencer.position(), last_checksum);
-        let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
+        let after = sequencer.position() - u64::from(last_checksum.is_some());
+        let reader = match control.cluster().filter(|_| !sequencer.undos_ahead().is_empty()) {
+            Some(cluster) => BeforeLeaps(cluster).replay_after(host, after),
+            None => host.updates.read_after(after),
+        };
         let is_earlier = |it: &RecordId| it.position > control.restored_cutoff() && it.position < sequencer.position();
         let checking = check_record_id(host.clone(), control.declared().record_id.filter(is_earlier));
         let log = Arc::clone(&host.updates);

@@ -43,6 +43,7 @@ impl SavedSequencer {
         }
         let loading = async {
             match control.replica(peers.epoch().replica).checkpoints.first() {
+                Some(newest) if control.has_undone_rows(newest.cutoff) => None,
                 Some(newest) => Loader::new(peers.host(), peers.memory()).sequencer(newest).await.ok(),
                 None => Some(Sequencer::default()),
             }

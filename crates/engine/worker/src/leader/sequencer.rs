@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
@@ -11,11 +12,12 @@ use tidewater_model::{
     Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
     Window,
 };
+use tidewater_protocol::control::LoggedUndo;
 use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources, Supply, is_among};
+use tidewater_protocol::sources::{Appendix, FileHistory, Losses, OpenImport, Sources, Supply, is_among};
 
 use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
@@ -44,6 +46,8 @@ impl Horizon {
 pub(crate) struct AdmittedChunk {
     pub chunk: BulkChunk,
     pub position: Position,
+    /// Whether it is replayed for an undo, and so may have been collected in favour of the store's copy of the log.
+    pub is_before_undo: bool,
     /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
     repeats: Vec<RangeInclusive<u64>>,
     /// Leaves out nothing, except in a preview.
@@ -91,25 +95,35 @@ pub struct Sequencer {
     sources: Arc<Sources>,
     /// Only with a window, and if an earlier release has logged a dated record.
     leap_guard: Option<LeapGuard>,
+    /// The undos that are still to be reached, in order. The rows of their files use their ids, and do nothing else.
+    #[serde(skip)]
+    undos_ahead: Arc<[LoggedUndo]>,
 }
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
 #[derive(Serialize, Deserialize)]
-struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>, Option<Appendix>, Option<Supply>);
+struct Stored(
+    #[serde(with = "Sequencer")] Sequencer,
+    Option<Losses>,
+    Option<Appendix>,
+    Option<Supply>,
+    Option<FileHistory>,
+);
 
 impl Serialize for Sequencer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (losses, appendix) = (self.sources.losses().clone(), self.sources.appendix().clone());
-        Stored(self.clone(), Some(losses), Some(appendix), Some(self.supply().clone())).serialize(serializer)
+        let (supply, files) = (self.supply().clone(), self.sources.file_history().clone());
+        Stored(self.clone(), Some(losses), Some(appendix), Some(supply), Some(files)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored(mut sequencer, losses, appendix, supply) = Stored::deserialize(deserializer)?;
+        let Stored(mut sequencer, losses, appendix, supply, files) = Stored::deserialize(deserializer)?;
         let (StreamTime { time, waiting, .. }, has_appendix) = (sequencer.describe_time(), appendix.is_some());
         let sources = Arc::make_mut(&mut sequencer.sources);
-        sources.restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply);
+        sources.restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply, files.unwrap_or_default());
         if !has_appendix {
             sources.presume_streamed(waiting.map_or(time, |waiting| waiting.latest.max(time)));
         }
@@ -121,8 +135,8 @@ impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
         // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
-        // either, for the losses, the appendix and the supply, and are otherwise left unread.
-        bytes.extend([0; 4]);
+        // either, for the losses, the appendix, the supply and the files' history, and are otherwise left unread.
+        bytes.extend([0; 5]);
         take(&mut &*bytes)
     }
 
@@ -178,6 +192,11 @@ impl Sequencer {
         self.sources.supply()
     }
 
+    /// The files within whose spans streams have skipped calls.
+    pub fn files_relied_on(&self) -> impl Iterator<Item = &Source> {
+        self.sources.file_history().relied_on()
+    }
+
     /// The sources of all imported files.
     pub fn known_files(&self) -> impl Iterator<Item = &Source> {
         self.sources.imports().known()
@@ -209,6 +228,21 @@ impl Sequencer {
         }
     }
 
+    /// Takes in the undos after its position. Its graph must precede all of their files.
+    pub(super) fn foresee(&mut self, undos: &[LoggedUndo]) {
+        self.undos_ahead = undos.into();
+    }
+
+    pub(super) fn undos_ahead(&self) -> &[LoggedUndo] {
+        &self.undos_ahead
+    }
+
+    /// Whether a later record undoes what this source inserts at the present position.
+    fn is_withheld(&self, source: &Source) -> bool {
+        let mut files = self.undos_ahead.iter().flat_map(|undo| &undo.files);
+        files.any(|file| file.source == *source && file.began <= self.position())
+    }
+
     /// Moves on to the next record, whose bytes have this checksum.
     pub fn reach(&mut self, position: Position, checksum: u64) {
         (self.position, self.last_checksum) = (CrossChecked::new(position), checksum);
@@ -217,6 +251,9 @@ impl Sequencer {
 
     /// Moves on to the next record, and empties it if it is [void](tidewater_protocol::sources::Void).
     pub(super) fn enter(&mut self, logged: &mut Logged, settings: &Settings) {
+        if self.undos_ahead.first().is_some_and(|undo| undo.record.position < logged.position) {
+            self.undos_ahead = self.undos_ahead[1..].into();
+        }
         self.reach(logged.position, logged.checksum);
         if self.sources.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds).is_err() {
             if let Record::Batch(batch) = &logged.record {
@@ -241,6 +278,7 @@ impl Sequencer {
     pub(super) fn count_effective(&self, record: &Record, window: Option<Time>) -> u64 {
         let horizon = Horizon { window, time: self.stream_time() };
         match record {
+            _ if record.first_source().is_some_and(|source| self.is_withheld(source)) => 0,
             Record::Batch(batch) => {
                 let has_effect = |change| match change {
                     Change::Insert(call) => call.src != call.dst && horizon.counts(call),
@@ -265,7 +303,8 @@ impl Sequencer {
     pub(super) fn doubts_latest(&self, chunk: &BulkChunk) -> bool {
         let Some(last) = chunk.seqs().and_then(Iterator::max) else { return false };
         let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=last));
-        chunk.latest > Some(self.stream_time()) && !repeats.is_empty() && repeats != [chunk.seq..=last]
+        let is_partly_new = !repeats.is_empty() && repeats != [chunk.seq..=last];
+        chunk.latest > Some(self.stream_time()) && is_partly_new && !self.is_withheld(&chunk.source)
     }
 
     /// The latest time among those of a chunk's rows that would be applied if it came next.
@@ -337,6 +376,7 @@ impl Sequencer {
         mut apply: impl FnMut(Change, Option<Fields>),
     ) {
         let (mut now, position) = (self.stream_time(), self.position());
+        let withheld = Vec::from_iter(batch.sources.iter().positions(|source| self.is_withheld(source)));
         let guard = self.leap_guard.as_mut().zip(settings.window);
         let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
         let marks_max = settings.limits.skipped_marks_max;
@@ -344,6 +384,7 @@ impl Sequencer {
             let fields = batch.fields.get(index);
             match change {
                 Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => return,
+                Change::Insert(_) if withheld.contains(&batch.updates[index].source.into()) => return,
                 Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call, fields)) => return,
                 Change::Insert(call) => now = now.max(call.time),
                 Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
@@ -354,12 +395,16 @@ impl Sequencer {
         self.stream_time = CrossChecked::new(now.into());
     }
 
-    /// `None` if every row was seen before.
+    /// `None` if every row was seen before, or is to be undone.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
         let position = self.position();
         let repeats = Arc::make_mut(&mut self.sources).admit_chunk(&chunk).0?;
+        if self.is_withheld(&chunk.source) {
+            return None;
+        }
         self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
-        Some(AdmittedChunk { chunk: chunk.without_sketch(), position, repeats, horizon: Horizon::default() })
+        let (chunk, is_before_undo) = (chunk.without_sketch(), !self.undos_ahead.is_empty());
+        Some(AdmittedChunk { chunk, position, is_before_undo, repeats, horizon: Horizon::default() })
     }
 
     pub(crate) fn change_source(&mut self, change: SourceChange) {

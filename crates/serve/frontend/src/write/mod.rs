@@ -5,6 +5,7 @@
 
 mod backlog;
 mod outcomes;
+mod undo;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use tidewater_protocol::record_id::RecordId;
 
 pub use self::backlog::Drain;
 pub use self::outcomes::{OutcomeUnknown, Outcomes, ReadSources};
+pub use self::undo::{ImportedFiles, Obstacle, PlannedUndo, UndoError};
 use crate::limits::write::{CHECK_LIMIT, LOOK_UP_LIMIT, LOOK_UPS_MAX};
 
 /// One gateway's way of writing. What it acknowledges outlasts the loss of any one machine.

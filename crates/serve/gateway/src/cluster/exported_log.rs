@@ -38,6 +38,10 @@ impl ExportedLog {
                     Err(StoreError::Missing(_)) => {
                         store.get(&BeforeLeaps(self.cluster).chunk_key(entry.position)).await
                     }
+                    // Without workers, a chunk that has been collected looks like an outage.
+                    Err(outage) => {
+                        store.get(&BeforeLeaps(self.cluster).chunk_key(entry.position)).await.or(Err(outage))
+                    }
                     outcome => outcome,
                 };
                 let loss = match stored {

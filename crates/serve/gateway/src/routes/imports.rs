@@ -175,9 +175,13 @@ pub async fn files(
         let first = index.earliest.max(first_kept);
         (first <= last).then(|| (source.clone(), [first, last]))
     }));
+    let has_new_file = files.keys().any(|source| known.get(source).is_none_or(|old| old.file.is_undone()));
     let change = SourceChange::FilesWithSpans { based_on, files: files.into_iter().collect(), spans };
     let (end, outcomes) = (cluster.confirmed_end().await?, cluster.outcomes().await?);
     outcomes.look(end, |sources| sources.ensure_unstreamed(&change)).await?.1?;
+    if has_new_file {
+        writes.keep_undo_point().await?;
+    }
     change_source(&writes, &caller, intent, change).await
 }
 

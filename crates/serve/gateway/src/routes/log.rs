@@ -16,6 +16,7 @@ use tidewater_cluster::log::BeforeLeaps;
 use tidewater_host::{Entry, LogReader};
 use tidewater_model::Position;
 use tidewater_model::export::frame_length;
+use tidewater_protocol::control::ControlState;
 use utoipa::IntoParams;
 
 use crate::budget::Account;
@@ -68,7 +69,9 @@ pub async fn log(
     let lease = account.take(Resource::Exports, 1)?;
     let mut reader = cluster.update_log().await?.read_after(after);
     // Any other request must be refused at once if it begins in the trimmed part, and not where the copy ends.
-    if control.read(|state| state.ways_back().any(|way| way.starts[0] <= after && cutoff <= way.last)) {
+    let leads_to_leap =
+        |state: &ControlState| state.ways_back().any(|way| way.starts[0] <= after && cutoff <= way.last);
+    if control.read(|state| leads_to_leap(state) || state.holds_undo_point_at(after)) {
         reader = BeforeLeaps(id).read_after(control.host(), after);
     }
     // The first record is read while a trimmed log can still be refused in words.

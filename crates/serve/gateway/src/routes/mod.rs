@@ -26,6 +26,7 @@ mod screen;
 mod shadows;
 mod sources;
 mod status;
+mod undo;
 mod whoami;
 mod writes;
 
@@ -121,6 +122,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(imports::end))
         .routes(routes!(imports::saved))
         .routes(routes!(imports::spans))
+        .routes(routes!(undo::list))
         .routes(routes!(imports::files))
         .routes(routes!(indexes::store, indexes::segment))
         .routes(routes!(sources::close))
@@ -145,6 +147,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(backups::object))
         .routes(routes!(indexes::list))
         .routes(routes!(sources::hand_over))
+        .routes(routes!(undo::undo))
         .routes(routes!(admin::recompute))
         .routes(routes!(shadows::show))
         .merge(OpenApiRouter::new().routes(routes!(shadows::compare)).route_layer(from_fn(background::route)))

@@ -184,7 +184,11 @@ async fn standings(
         }
     });
     let window_s = pin.control().read(|state| state.cluster_settings()?.window);
-    Ok(Standings { time: pin.summary().stream_time.time, window_s, numbers: numbers.collect() })
+    let undone = pin.control().read(|state| {
+        let shown = state.undos().iter().filter(|undo| undo.record.position <= pin.stamp().cutoff);
+        shown.map(|undo| [undo.began(), undo.record.position]).collect()
+    });
+    Ok(Standings { time: pin.summary().stream_time.time, window_s, undone, numbers: numbers.collect() })
 }
 
 /// Calls end a whole step of the window at a time. So a new one raises their count, or else the first time moves too.

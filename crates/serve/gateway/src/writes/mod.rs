@@ -53,9 +53,12 @@ pub use self::unlogged::UnloggedChunks;
 use self::unsent_credits::UnsentCredits;
 pub use self::unsent_nodes::UnsentNodes;
 use crate::GatewayConfig;
+use crate::cluster::orders::in_time;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
-use crate::limits::{Allowance, COUNTING_PAUSE, ORDER_BYTES, QUOTA_ATTEMPTS_MAX, RECORD_OVERHEAD_BYTES};
+use crate::limits::{
+    Allowance, COUNTING_PAUSE, ORDER_BYTES, QUOTA_ATTEMPTS_MAX, RECORD_OVERHEAD_BYTES, UNDO_BYTES, UNDO_FOR,
+};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
@@ -205,6 +208,8 @@ pub struct Writes {
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     import_shape: GraphShape,
+    undo_for: Duration,
+    undo_bytes: u64,
 }
 
 impl Writes {
@@ -223,6 +228,8 @@ impl Writes {
             unsent_credits: UnsentCredits::default(),
             taken_unheard: AtomicU64::new(0),
             import_shape: if config.imports_have_communities { GraphShape::Communities } else { GraphShape::Unknown },
+            undo_for: config.undo_for.unwrap_or(UNDO_FOR),
+            undo_bytes: config.undo_bytes.unwrap_or(UNDO_BYTES),
         }
     }
 
@@ -343,6 +350,15 @@ impl Writes {
         Admitted { writes: self, kind: Kind::Import, record, room: Room::default(), turn: None, has_outcome: false }
             .append()
             .await
+    }
+
+    /// Keeps the graph as it is before a new file, so that the file can be undone.
+    pub async fn keep_undo_point(&self) -> Result<(), Refusal> {
+        if self.undo_bytes == 0 {
+            return Ok(());
+        }
+        let seconds = self.undo_for.as_secs().try_into().unwrap_or(Time::MAX);
+        in_time(self.cluster.writer(START_WAIT).await?.keep_undo_point(seconds, self.undo_bytes)).await
     }
 
     /// Ends an import for the token that owns its sources.

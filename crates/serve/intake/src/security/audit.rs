@@ -79,6 +79,7 @@ pub enum Action<'a> {
     ExportLog { cutoff: Position },
     Retire { worker: &'a str, retired: bool },
     HandOver { source: &'a Source, token: &'a str },
+    UndoImport { file: &'a str, source: &'a Source, rows: u64, accept_loss: bool },
     SwitchProgram { program: &'a str, on: bool },
     Advance { until: &'a str, forget_leaps: bool },
     CreateRule { rule: &'a str, when: &'a str, until: Option<&'a str> },

@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidewater_records::Numbering;
 
@@ -30,4 +31,8 @@ pub struct GatewayConfig {
     /// a very large one hours. It is off because any other graph would be acknowledged and not fit. Turn it on for real
     /// calls that fill over a third of the workers. See `journal/full-size-import.md`.
     pub imports_have_communities: bool,
+    /// For how long an imported file can be undone, if not the default.
+    pub undo_for: Option<Duration>,
+    /// How much of the store that may take, if not the default. With 0 nothing is kept.
+    pub undo_bytes: Option<u64>,
 }

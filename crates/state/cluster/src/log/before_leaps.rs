@@ -1,27 +1,31 @@
-//! The store's copy of the records that lead up to a leap of stream time, and of the chunks that they name.
+//! The store's copy of the records that lead up to a leap of stream time, or that follow a point from which imports can be
+//! undone, and of the chunks that they name.
 //!
 //! A log can be trimmed only from its beginning. With this copy it need not be kept for as long as the way back is.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Host, LogError, LogReader, Store, StoreError};
+use tidewater_host::{Entry, Host, LogError, LogReader, RETRY_PAUSE, Store, StoreError};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
 
 use super::Segment;
-use super::shelf::{self, positions_in};
+use super::shelf::{self, bytes_in, positions_in};
+
+const LOOK_PAUSE: Duration = Duration::from_secs(2);
 
 /// That copy, of one cluster.
 #[derive(Clone, Copy)]
 pub struct BeforeLeaps(pub ClusterId);
 
 impl BeforeLeaps {
-    /// Returns once the store has these records. Their chunks must have been put first.
-    pub async fn put(self, store: &dyn Store, segment: &Segment) -> Result<(), StoreError> {
-        shelf::put_segment(store, &self.records_folder(), segment).await
+    /// Returns once the store has these records. Their chunks must have been put first, and count among the `bytes`.
+    pub async fn put(self, store: &dyn Store, segment: &Segment, bytes: usize) -> Result<(), StoreError> {
+        shelf::put_segment(store, &self.records_folder(), segment, bytes).await
     }
 
     /// Returns once the store has this copy of the chunk that the record at `position` names.
@@ -39,21 +43,50 @@ impl BeforeLeaps {
         Ok(store.list(&self.records_folder()).await?.iter().filter_map(|key| positions_in(key)).collect())
     }
 
-    /// Whether this is the key of a copy that no leap needs any more. A backup that is under way may still read it.
+    /// The key of every object that the store lists.
+    pub async fn keys(self, store: &dyn Store) -> Result<Vec<String>, StoreError> {
+        store.list(&self.folder()).await
+    }
+
+    /// How many bytes the objects with these keys take for the records after a position.
+    pub fn bytes_after(keys: &[String], position: Position) -> u64 {
+        keys.iter()
+            .filter(|key| positions_in(key).is_some_and(|held| *held.end() > position))
+            .map(|key| bytes_in(key))
+            .sum()
+    }
+
+    /// Whether this is the key of a copy that no leap or undo needs any more. A backup that is under way may still read it.
     ///
     /// It must lie before what the caller has `trimmed`, since a stale `state` may not know of the leap that it is for.
     pub fn is_garbage(self, key: &str, state: &ControlState, trimmed: Position) -> bool {
         let is_needed = |held: RangeInclusive<Position>| {
-            *held.end() >= trimmed
-                || state.ways_back().any(|way| way.records().start() <= held.end() && *held.start() <= way.last)
+            let mut ways = state.ways_back().chain(state.way_back_to_undo_points(Position::MAX));
+            *held.end() >= trimmed || ways.any(|way| way.records().start() <= held.end() && *held.start() <= way.last)
         };
         key.starts_with(&self.folder()) && state.holds().is_empty() && !positions_in(key).is_some_and(is_needed)
     }
 
     /// Reads the update log after a position, and this copy where the log has been trimmed.
     pub fn read_after(self, host: &Host, position: Position) -> Box<dyn LogReader> {
+        Box::new(self.reader(host, position))
+    }
+
+    /// The same for a replay, which waits through an outage of the store as it does through one of the log.
+    pub fn replay_after(self, host: &Host, position: Position) -> Box<dyn LogReader> {
+        Box::new(PatientReader(self.reader(host, position)))
+    }
+
+    /// Waits until this copy has the record at a position.
+    pub async fn await_record(self, host: &Host, position: Position) {
+        while !self.get(&*host.store, position).await.is_ok_and(|records| !records.is_empty()) {
+            host.runtime.sleep(LOOK_PAUSE).await;
+        }
+    }
+
+    fn reader(self, host: &Host, position: Position) -> Reader {
         let log = host.updates.read_after(position);
-        Box::new(Reader { host: host.clone(), copy: self, log, position, unread: VecDeque::new() })
+        Reader { host: host.clone(), copy: self, log, position, unread: VecDeque::new() }
     }
 
     async fn get(self, store: &dyn Store, first: Position) -> Result<Vec<Entry>, StoreError> {
@@ -98,5 +131,19 @@ impl LogReader for Reader {
         };
         self.position = entry.position;
         Ok(entry)
+    }
+}
+
+struct PatientReader(Reader);
+
+#[async_trait]
+impl LogReader for PatientReader {
+    async fn next(&mut self) -> Result<Entry, LogError> {
+        loop {
+            match self.0.next().await {
+                Err(LogError::Unavailable(_)) => self.0.host.runtime.sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 }

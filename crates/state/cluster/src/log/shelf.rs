@@ -1,4 +1,5 @@
-//! Stretches of the update log in a folder of the store. Each object is named for its first and last positions.
+//! Stretches of the update log in a folder of the store. Each object is named for its first and last positions, and
+//! for its bytes, which no listing tells. Earlier releases left those out.
 
 use std::ops::RangeInclusive;
 
@@ -8,10 +9,15 @@ use tidewater_model::Position;
 
 use super::Segment;
 
-/// Returns once the store has these records in the folder, and has given them back.
-pub(super) async fn put_segment(store: &dyn Store, folder: &str, segment: &Segment) -> Result<(), StoreError> {
+/// Returns once the store has these records in the folder, and has given them back. They take so many bytes with their chunks.
+pub(super) async fn put_segment(
+    store: &dyn Store,
+    folder: &str,
+    segment: &Segment,
+    bytes: usize,
+) -> Result<(), StoreError> {
     let last = segment.first + segment.records.len() as Position - 1;
-    put_checked(store, &format!("{folder}/{}-{last}", segment.first), segment.encode()).await
+    put_checked(store, &format!("{folder}/{}-{last}.{bytes}", segment.first), segment.encode()).await
 }
 
 pub(super) async fn put_checked(store: &dyn Store, key: &str, object: Bytes) -> Result<(), StoreError> {
@@ -35,5 +41,9 @@ pub(super) async fn get(store: &dyn Store, folder: &str, first: Position) -> Res
 
 pub(super) fn positions_in(key: &str) -> Option<RangeInclusive<Position>> {
     let (first, last) = key.rsplit_once('/')?.1.split_once('-')?;
-    Some(first.parse().ok()?..=last.parse().ok()?)
+    Some(first.parse().ok()?..=last.split('.').next()?.parse().ok()?)
+}
+
+pub(super) fn bytes_in(key: &str) -> u64 {
+    key.rsplit_once('.').and_then(|(_, bytes)| bytes.parse().ok()).unwrap_or(0)
 }

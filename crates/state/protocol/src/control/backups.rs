@@ -28,6 +28,13 @@ pub struct Hold {
     pub renewed: Position,
 }
 
+impl Hold {
+    /// The update log is kept after this.
+    pub(super) fn position(&self) -> Position {
+        self.checkpoints.last().map_or(0, |oldest| oldest.cutoff)
+    }
+}
+
 /// A backup that has been written and read back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedBackup {
@@ -127,7 +134,7 @@ impl ControlState {
         let replicas = self.replicas.iter().filter(|replica| replica.dispute.is_none() && !replica.is_shadow());
         let restored = self.restoration.iter().flat_map(|restoration| &restoration.checkpoint);
         for checkpoint in replicas.flat_map(|replica| &replica.checkpoints).chain(restored) {
-            if !held.checkpoints.contains(checkpoint) {
+            if !held.checkpoints.contains(checkpoint) && !self.has_undone_rows(checkpoint.cutoff) {
                 held.checkpoints.push(checkpoint.clone());
             }
         }
@@ -135,14 +142,15 @@ impl ControlState {
         Some(held)
     }
 
-    /// The checkpoints that are kept for holds, whether or not a replica keeps them too.
+    /// The checkpoints that are kept for holds and undos, whether or not a replica keeps them too.
     pub fn held_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.checkpoints_before_leaps())
+        let points = self.undo_points().iter().filter_map(|point| point.checkpoint.as_ref());
+        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.checkpoints_before_leaps()).chain(points)
     }
 
     /// The update log must be kept from here on, if a backup or a verification is under way.
     pub fn held_position(&self) -> Option<Position> {
-        self.holds.values().map(|hold| hold.checkpoints.last().map_or(0, |oldest| oldest.cutoff)).min()
+        self.holds.values().map(Hold::position).min()
     }
 
     /// The backup's last position, if this cluster was restored from one. Its own update log begins after that.
@@ -194,7 +202,8 @@ impl ControlState {
 
     /// The newest, and then those from before a leap, from which a backup up to an earlier position starts.
     fn checkpoints_to_hold(&self) -> Vec<Checkpoint> {
-        let mut checkpoints = self.newest_checkpoints(Position::MAX);
+        let newest = self.newest_checkpoints(Position::MAX);
+        let mut checkpoints = Vec::from_iter(self.without_outdated(newest.iter()).take(CHECKPOINTS_HELD).cloned());
         for held in self.checkpoints_before_leaps() {
             if checkpoints.last().is_none_or(|oldest| held.cutoff < oldest.cutoff) {
                 checkpoints.push(held.clone());

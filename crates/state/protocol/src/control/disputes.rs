@@ -122,6 +122,7 @@ impl ControlState {
         let mut checkpoints = Vec::from_iter(disputed.flat_map(|replica| &replica.checkpoints));
         let given_up = self.agreed.as_ref().filter(|agreed| !checkpoints.is_empty() && !checkpoints.contains(agreed));
         checkpoints.extend(given_up);
+        let checkpoints = Vec::from_iter(self.without_outdated(checkpoints.iter().copied()));
         let (agreed, doubtful) =
             checkpoints.into_iter().sorted_by_key(|it| Reverse(it.cutoff)).cloned().partition(is_agreed);
         DisputedCheckpoints { agreed, doubtful }

@@ -36,6 +36,7 @@ impl Inheritance {
             // These follow from the backup's records.
             chunks: _,
             skipped_strays: _,
+            undos: _,
             // What this keeps becomes a backup of its own.
             leap_hold: _,
             later_leap_hold: _,

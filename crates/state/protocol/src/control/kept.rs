@@ -20,7 +20,8 @@ pub(super) struct Kept {
 impl ControlState {
     /// The checkpoints that a replica's recovery tries, in order.
     pub fn checkpoints_to_load(&self, replica: usize) -> impl Iterator<Item = &Checkpoint> + Clone {
-        self.replica(replica).checkpoints.iter().chain(self.kept.reserves.get(&replica).into_iter().flatten())
+        let reserve = self.kept.reserves.get(&replica).into_iter().flatten();
+        self.without_outdated(self.replica(replica).checkpoints.iter().chain(reserve))
     }
 
     /// The checkpoints that replicas fall back on if they cannot read the ones that they have borrowed, and the one

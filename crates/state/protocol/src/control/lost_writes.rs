@@ -90,6 +90,7 @@ impl ControlState {
         let LostWrites { open, accepted } = &mut self.lost_writes;
         accepted.extend(std::mem::take(open).into_keys());
         self.forget_undeclared_cutoffs();
+        self.forget_undeclared_undos();
         self.look_at_the_log_again();
     }
 

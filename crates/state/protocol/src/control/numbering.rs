@@ -194,7 +194,7 @@ impl ControlState {
         self.cutoffs.from(cutoff + 1).len() as u64 * PER_CUTOFF
     }
 
-    fn dismiss_running(&mut self, dismissal: Dismissal) {
+    pub(super) fn dismiss_running(&mut self, dismissal: Dismissal) {
         let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
         running.for_each(|replica| replica.dismiss(dismissal));
     }

@@ -39,6 +39,7 @@ pub enum Dismissal {
     WriteLost,
     MissedSkip,
     Renumbered,
+    Undone,
 }
 
 impl fmt::Display for Dismissal {
@@ -53,6 +54,7 @@ impl fmt::Display for Dismissal {
             Self::WriteLost => "the update log had lost a write",
             Self::MissedSkip => "a position of the update log was skipped while it was down",
             Self::Renumbered => "the whole cluster has started again",
+            Self::Undone => "an import has been undone",
         })
     }
 }

@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use super::scenes::every_kind_of_record;
 use super::state::{ControlRecord, ControlState, RECORD};
-use crate::control::{version_14, version_15, version_16, version_17};
+use crate::control::{version_14, version_15, version_16, version_17, version_18};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/control/samples");
 const ADVICE: &str = "The layout of control records has changed. Raise its version, and run `cargo test --workspace --lib \
@@ -39,6 +39,7 @@ fn every_sample_is_read_and_those_of_this_version_are_written_as_they_were() {
                 (version_15::VERSION, ", renumbered_epoch"),
                 (version_16::VERSION, ", dates"),
                 (version_17::VERSION, ", rules"),
+                (version_18::VERSION, ", undos"),
             ] {
                 if bytes[RECORD.tag.len()] == version {
                     let blank = format!("{:?}", ControlState::default());

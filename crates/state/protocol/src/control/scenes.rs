@@ -261,6 +261,15 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             rule: Some(super::StoredRule { when: "score > 500".into(), until: Some("score < 100".into()) }),
         },
         ControlRecord::Fallback { epoch: 1, base: 2, cutoff: 3 },
+        ControlRecord::UndoPoints(super::PointChange::Keep { seconds: 26, bytes_max: 27 }),
+        ControlRecord::Undo(super::LoggedUndo {
+            record: crate::record_id::RecordId::new(30, b"undo"),
+            files: vec![tidewater_model::UndoneFile {
+                source: tidewater_model::Source::new("import:a").unwrap(),
+                began: 28,
+                closed_below: 29,
+            }],
+        }),
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

@@ -113,6 +113,8 @@ impl ControlState {
             }
         }
         self.skip_in_reserves(position);
+        self.skip_in_undo_points(position);
+        self.forget_undeclared_undos();
         self.skipped.insert(position, Omission { is_accepted: true, ..omission });
     }
 }

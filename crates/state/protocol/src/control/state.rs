@@ -38,16 +38,17 @@ use super::shadows::{Served, Trial};
 use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
+use super::undos::{LoggedUndo, PointChange, Undos};
 use super::window_end::{Dates, WindowEnd};
 use super::worker_status::{WorkerStatus, WorkerStatuses};
-use crate::control::{compression, version_14, version_15, version_16, version_17};
+use crate::control::{compression, version_14, version_15, version_16, version_17, version_18};
 use crate::epoch::{Epoch, Member};
 use crate::record_id::RecordId;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
 use crate::term::Amendment;
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 18 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 19 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +179,10 @@ pub enum ControlRecord {
     /// The barrier before this base had this cutoff. While that base is the newest, one older checkpoint is enough, which
     /// ends at that barrier or earlier.
     Fallback { epoch: u64, base: u64, cutoff: Position },
+    /// The update log has this undo, which no running epoch can carry out.
+    Undo(LoggedUndo),
+    /// Changes what is kept so that imports can be undone.
+    UndoPoints(PointChange),
 }
 
 /// Why a position may not be skipped.
@@ -349,6 +354,8 @@ pub struct ControlState {
     pub(super) agreed: Option<Checkpoint>,
     /// The rules for alerts. Version 17 lacks the fields from here on.
     pub(super) rules: Rules,
+    /// The undos of imports, and what is kept for them. Version 18 lacks the fields from here on.
+    pub(super) undos: Undos,
 }
 
 impl ControlRecord {
@@ -372,6 +379,9 @@ impl ControlRecord {
         }
         if RECORD.at_version(version_17::VERSION).labels(&record) {
             return version_17::decode(&record);
+        }
+        if RECORD.at_version(version_18::VERSION).labels(&record) {
+            return version_18::decode(&record);
         }
         RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &record)
     }
@@ -485,6 +495,7 @@ impl ControlState {
                 self.resize_if_safe();
             }
             ControlRecord::Halt { epoch, halt } => {
+                let halt = self.blamed_on_undo(halt);
                 self.replicas.iter_mut().for_each(|replica| replica.halt(epoch, halt.clone()));
             }
             ControlRecord::Lost(write) => self.note_lost(write),
@@ -580,6 +591,8 @@ impl ControlState {
                 self.replicas.iter_mut().for_each(|replica| replica.keep_one_fallback(epoch, base, cutoff));
             }
             ControlRecord::BaseParts { epoch, base, parts } => self.note_base_parts(epoch, base, parts),
+            ControlRecord::Undo(undo) => self.note_undo(undo),
+            ControlRecord::UndoPoints(change) => self.change_points(change),
             _ => {}
         }
         self.end_reserves();

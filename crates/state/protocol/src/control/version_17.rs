@@ -3,7 +3,7 @@
 //! Version 18 has only added kinds of record after the last, and fields at the end of a snapshot. The test of
 //! `samples/17.txt` fails if anything else changes.
 
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{FormatError, append};
 
 use super::state::{ControlRecord, ControlState, RECORD};
 
@@ -16,5 +16,5 @@ pub(super) fn decode(record: &[u8]) -> Result<ControlRecord, FormatError> {
 /// A snapshot gets the added fields as a blank log has them. Any other record ends before those.
 pub(super) fn decode_payload(mut payload: Vec<u8>) -> Result<ControlRecord, FormatError> {
     append(&mut payload, &ControlState::default().rules);
-    take(&mut &*payload).map_err(|_| FormatError::Malformed(RECORD.name))
+    super::version_18::decode_payload(payload)
 }

@@ -1,5 +1,6 @@
 //! Which of a rule's alerts are open. One stays so until its number is marked, the rule's `until` holds, or it no longer
-//! matches and has made no call for a day. So it does not flap, and calling more never withdraws it.
+//! matches and has made no call for a day. So it does not flap, and calling more never withdraws it. It is also withdrawn
+//! if it opened while a file was in the graph, and the undo of that file ends its match.
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -35,6 +36,9 @@ pub(super) struct Entry {
     /// The time of its last review.
     #[serde(default)]
     reviewed: Time,
+    /// The cutoff of its last review, unless it had ceased to match by then.
+    #[serde(default)]
+    matched_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +64,7 @@ pub(super) enum Closing {
     Mark,
     Until,
     Quiet,
+    Undo,
 }
 
 /// What analysts have said of a number.
@@ -106,6 +111,7 @@ impl Entry {
             active_until: opened.time,
             calls: None,
             reviewed: opened.time,
+            matched_at: Some(opened.cutoff),
         }
     }
 
@@ -124,6 +130,18 @@ impl Entry {
         // While it matches, its calls decide nothing, so they need only be kept before they leave the window.
         let period = window.div_ceil(2).max(1);
         (new_calls.is_some() && !standing.matches) || previous / period != time / period
+    }
+
+    /// Whether it matched until one of these [undos](tidewater_client::Standings::undone), which may have ended its cause.
+    pub fn is_in_doubt(&self, undone: &[[Position; 2]]) -> bool {
+        let is_cause =
+            |&[began, end]: &[Position; 2]| began <= self.opened.cutoff && self.matched_at.is_some_and(|it| it < end);
+        undone.iter().any(is_cause)
+    }
+
+    /// Takes in whether it matches at a cutoff, and says if it has just ceased to.
+    pub fn note_match(&mut self, standing: &Standing<Alert>, cutoff: Position) -> bool {
+        std::mem::replace(&mut self.matched_at, standing.matches.then_some(cutoff)).is_some() && !standing.matches
     }
 
     /// Whether it closes, now that its calls have been noted.
@@ -206,6 +224,16 @@ mod tests {
                 entry.closing(&gone, time).is_some()
             });
             assert_eq!(closed, Some(closes_at));
+        }
+    }
+
+    #[test]
+    fn an_undo_puts_only_those_alerts_in_doubt_that_opened_under_its_file_and_matched_until_it_came() {
+        let mut entry = opened(&standing(true, 100, 1));
+        assert_eq!([[2, 9], [4, 9], [1, 3]].map(|undo| entry.is_in_doubt(&[undo])), [true, false, false]);
+        for (matches, cutoff, is_in_doubt) in [(false, 5, false), (true, 8, true), (true, 9, false)] {
+            entry.note_match(&standing(matches, 100, 1), cutoff);
+            assert_eq!(entry.is_in_doubt(&[[2, 9]]), is_in_doubt, "at {cutoff}");
         }
     }
 

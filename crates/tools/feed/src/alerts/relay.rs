@@ -401,8 +401,12 @@ impl<O: Outlet> Relay<'_, O> {
             for standing in &value.numbers {
                 let id = number_of(&standing.subscriber);
                 let Some(entry) = self.entries.get_mut(&id) else { continue };
-                let must_be_kept = entry.note_calls(standing, value.time, value.window_s);
-                let closing = entry.closing(standing, value.time);
+                let is_in_doubt = entry.is_in_doubt(&value.undone);
+                let must_be_kept = entry.note_calls(standing, value.time, value.window_s)
+                    | entry.note_match(standing, cutoff)
+                    | is_in_doubt;
+                let is_withdrawn = is_in_doubt && !standing.matches;
+                let closing = entry.closing(standing, value.time).or(is_withdrawn.then_some(Closing::Undo));
                 if let Some(why) = closing {
                     let alert = entry.closing_alert(standing, why, subject.threshold_column.as_deref());
                     let settles = why == Closing::Mark && standing.matches && !standing.until;

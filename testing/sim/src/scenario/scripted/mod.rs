@@ -30,6 +30,7 @@ pub(super) mod storage;
 pub(super) mod terms;
 pub(super) mod time;
 pub(super) mod turns;
+pub(super) mod undos;
 pub(super) mod window_end;
 
 use std::time::Duration;

@@ -161,7 +161,8 @@ fn a_call_that_was_left_waiting_stays_through_todays_writes_until_they_or_the_wi
 fn without_appendix(sequencer: &Sequencer) -> Vec<u8> {
     let [mut bytes, mut appendix] = [Vec::new(), Vec::new()];
     append(&mut bytes, sequencer);
-    append(&mut appendix, &(Some(sequencer.sources().appendix()), Some(sequencer.supply())));
+    let sources = sequencer.sources();
+    append(&mut appendix, &(Some(sources.appendix()), Some(sequencer.supply()), Some(sources.file_history())));
     assert_eq!(bytes.split_off(bytes.len() - appendix.len()), appendix);
     assert!(Sequencer::decode(bytes.clone()).unwrap().seen().eq(sequencer.seen()));
     bytes
