@@ -30,6 +30,8 @@ A row that is left out uses up its id, so it is gone for good. In SQL a misspelt
 | **A row is a dead letter if the answer rests on an absent member** | Chosen. `IS NULL` says that it may be absent |
 
 A misspelt value cannot be seen in one row. So nothing is left out until the topic is known to have a call. That wait never becomes a stop, since a condition may rightly select one record in a million, and there would be no remedy.
+A second reader found that a producer which renames the value later would still lose every call. So the feed also waits at a run of 1,000 records without a call, if the topic has had no run of half that length. It never holds a batch that has a call, and what came before the thousandth record is lost.
+The same reader found that digits in quotes were compared as a number, which made a range of prefixes false. That is now refused.
 `--recover` keeps the ids of what it leaves out open, because its next run may be for those rows.
 
 The cluster's SQL is not used. It plans on columns of whole numbers, and these fields are text.

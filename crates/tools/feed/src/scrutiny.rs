@@ -40,11 +40,17 @@ impl<'a> Scrutiny<'a> {
         records: impl Iterator<Item = &Contents>,
         places: &BTreeMap<i32, u64>,
     ) -> Result<(), Error> {
-        records.for_each(|record| self.survey.borrow_mut().add(record));
+        // Only the topic's own records wait for a call to follow them. Letters have no places.
+        let mut is_all_left_out = !places.is_empty();
+        for record in records {
+            self.survey.borrow_mut().add(record);
+            is_all_left_out &= record.calls.is_empty();
+        }
+        let selection_doubt = || self.survey.borrow().doubt_of_selection().filter(|_| is_all_left_out);
         let mut reminder = Reminder::default();
-        while self.doubt(false)?.is_some() {
-            self.consult_topic(places).await?;
-            if let Some(why) = self.doubt(true)? {
+        while self.doubt(false)?.or_else(selection_doubt).is_some() {
+            self.consult_topic(places, || selection_doubt().is_some()).await?;
+            if let Some(why) = self.doubt(true)?.or_else(selection_doubt) {
                 if reminder.is_due() {
                     tracing::warn!("holding the calls of {} until more records have come: {why}", self.topic);
                 }
@@ -81,17 +87,22 @@ impl<'a> Scrutiny<'a> {
     }
 
     /// The records that follow say most about these. Only then are the latest of each partition looked at.
-    async fn consult_topic(&self, places: &BTreeMap<i32, u64>) -> Result<(), Error> {
+    async fn consult_topic(
+        &self,
+        places: &BTreeMap<i32, u64>,
+        has_other_doubt: impl Fn() -> bool,
+    ) -> Result<(), Error> {
         let sampler = Sampler::new(self.kafka, self.topic, self.mapping).await?;
         let following = Vec::from_iter(places.iter().map(|(&partition, &offset)| (partition, Some(offset))));
         for stretches in [following, sampler.partitions().map(|partition| (partition, None)).collect()] {
             let mut others = TopicSurvey::new(&self.mapping.decoder);
             for (partition, from) in stretches {
                 sampler.glance(partition, from, |record| others.add(&record.contents)).await?;
-                let mut survey = self.survey.borrow_mut();
-                survey.consult(&others);
-                if matches!(survey.verdict(), Verdict::Sound | Verdict::Wrong(_)) {
-                    return Ok(());
+                self.survey.borrow_mut().consult(&others);
+                match self.survey.borrow().verdict() {
+                    Verdict::Sound if !has_other_doubt() => return Ok(()),
+                    Verdict::Wrong(_) => return Ok(()),
+                    _ => {}
                 }
             }
         }

@@ -1,6 +1,6 @@
-//! Noticing that a topic's producer has changed: it has renamed a field, or counts durations in a smaller unit.
+//! Noticing that a topic's producer has changed: it has renamed a field or a value, or counts durations in a smaller unit.
 //!
-//! Either shows as records that are odd, and that no ordinary one follows. Sound topics have odd records too, so only a
+//! Each shows as records that are odd, and that no ordinary one follows. Sound topics have odd records too, so only a
 //! [`Streak`] that is far longer than any before raises a doubt. Partitions are read in no order, so "follows" goes by
 //! the records' timestamps.
 
@@ -21,7 +21,7 @@ const NAMES_MAX: usize = 65_536;
 
 /// The odd records that no ordinary one has followed.
 #[derive(Clone, Default)]
-struct Streak {
+pub(crate) struct Streak {
     /// When each was sent.
     odd: BinaryHeap<Reverse<i64>>,
     last_ordinary: Option<i64>,
@@ -30,13 +30,13 @@ struct Streak {
 }
 
 impl Streak {
-    fn add_odd(&mut self, sent: i64) {
+    pub(crate) fn add_odd(&mut self, sent: i64) {
         if self.odd.len() < STREAK_MAX {
             self.odd.push(Reverse(sent));
         }
     }
 
-    fn add_ordinary(&mut self, sent: i64) {
+    pub(crate) fn add_ordinary(&mut self, sent: i64) {
         self.last_ordinary = self.last_ordinary.max(Some(sent));
         let before = self.odd.len();
         while self.odd.peek().is_some_and(|&Reverse(odd)| odd <= sent) {
@@ -46,12 +46,12 @@ impl Streak {
     }
 
     /// Its length if that is unusual, and otherwise 0.
-    fn surprise(&self) -> u64 {
+    pub(crate) fn surprise(&self) -> u64 {
         if self.odd.len() > 2 * self.longest { self.odd.len() as u64 } else { 0 }
     }
 
     /// Takes in that of other records, which may include these.
-    fn consult(&mut self, other: &Self) {
+    pub(crate) fn consult(&mut self, other: &Self) {
         if let Some(sent) = other.last_ordinary {
             let has_later_twin = other.odd.iter().any(|&Reverse(odd)| odd == sent);
             self.add_ordinary(sent - i64::from(has_later_twin));

@@ -212,13 +212,13 @@ impl Planner {
             (Some(literal), None) => (right, holds_reversed, literal),
             (None, None) => return Err(unsupported(&format!("{left} {operator} {right}"))),
         };
-        let literal = match literal {
-            // As text, 10 would be less than '5'.
-            Literal::Text(text) if !matches!(operator, Operator::Eq | Operator::NotEq) => {
-                Number::of(&text).map_or(Literal::Text(text), Literal::Number)
-            }
-            literal => literal,
-        };
+        // As text 10 is less than '5', and as a number 2341012 is not between '23410' and '23411'.
+        if let Literal::Text(text) = &literal
+            && !matches!(operator, Operator::Eq | Operator::NotEq)
+            && Number::of(text).is_some()
+        {
+            return Err(format!("'{text}' may be meant as a number or as text. Leave its quotes out, or use LIKE"));
+        }
         Ok(Test::Compare(self.field(field)?, holds, literal))
     }
 

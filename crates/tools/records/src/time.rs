@@ -275,6 +275,10 @@ impl TimeFormat {
         let at_offset = |local: i64, offset: i32| seconds(local - i64::from(offset));
         match clock {
             Clock::AtOffset(local, offset) => at_offset(local, offset),
+            // Trino and Athena write a zone's whole name, which has only one meaning.
+            Clock::Abbreviated(local, name) if name.contains('/') => {
+                Zone::named(&name).map_err(|_| "a time in a zone that this machine's tzdata has")?.to_utc(local)
+            }
             Clock::Abbreviated(local, name) => {
                 let in_zone = self.zone.as_ref().and_then(|zone| zone.offset_called(&name, local));
                 at_offset(local, in_zone.or(["UTC", "GMT", "Z"].contains(&&*name).then_some(0)).ok_or(ABBREVIATION)?)

@@ -3,7 +3,7 @@
 
 use tidewater_model::CallKind;
 
-use crate::changes::{ENOUGH_CALLS, LONG_DURATION, NameWatch, UnitWatch};
+use crate::changes::{ENOUGH_CALLS, LONG_DURATION, NameWatch, Streak, UnitWatch};
 use crate::decoder::Contents;
 use crate::mapping::{FIELDS, WEIGHT};
 use crate::survey::{HOURS_LONG, Signs, Survey};
@@ -13,6 +13,8 @@ use crate::{Decoder, FieldMapping, Flaw};
 const STRETCH_CALLS: u64 = 1_000;
 /// Fewer calls of hours in a row wait only for a while, since a quiet topic may really end with them.
 const UNLIKELY_CALLS: u64 = 3;
+/// Fewer records in a row that are all left out raise no doubt, since a quiet topic may have only heartbeats.
+const LEFT_OUT_MIN: u64 = 1_000;
 const FIRST_FIELD: usize = FIELDS - FieldMapping::COUNT;
 /// Whether each field matters to a text, whose duration and answer are the same whatever its record says.
 const MATTERS_TO_A_TEXT: [bool; FieldMapping::COUNT] = [false, true, false, true, true];
@@ -47,6 +49,8 @@ pub struct TopicSurvey {
     /// How many rows have not met the condition, and what is wrong with the first that has and is no call.
     left_out: u64,
     first_flaw: Option<Flaw>,
+    /// The records of which everything is left out.
+    unselected: Streak,
     /// The first record that seems to have its time under another name, and how many do.
     unread_times: Option<(Flaw, u64)>,
     short_durations: u64,
@@ -75,6 +79,7 @@ impl TopicSurvey {
             has_dated_call: false,
             left_out: 0,
             first_flaw: None,
+            unselected: Streak::default(),
             unread_times: None,
             short_durations: 0,
             long_durations: 0,
@@ -97,6 +102,11 @@ impl TopicSurvey {
         self.has_dated_call |= !record.calls.is_empty();
         self.left_out += u64::from(record.left_out);
         self.first_flaw = self.first_flaw.take().or_else(|| record.flaw.clone());
+        if !record.calls.is_empty() {
+            self.unselected.add_ordinary(record.sent);
+        } else if record.left_out > 0 {
+            self.unselected.add_odd(record.sent);
+        }
         self.watch_names(record);
         for call in record.calls.iter().filter(|_| !self.fields.is_empty()) {
             self.calls += 1;
@@ -136,6 +146,7 @@ impl TopicSurvey {
     pub fn consult(&mut self, other: &Self) {
         self.has_dated_call |= other.has_dated_call;
         self.first_flaw = self.first_flaw.take().or_else(|| other.first_flaw.clone());
+        self.unselected.consult(&other.unselected);
         self.unit.consult(&other.unit);
         self.names.iter_mut().zip(&other.names).for_each(|(own, theirs)| own.2.consult(&theirs.2));
         for (own, theirs) in self.lacking.iter_mut().zip(other.lacking) {
@@ -196,6 +207,15 @@ impl TopicSurvey {
         );
         let are_half_hours_long = 2 * self.hours_long_durations >= self.short_durations + self.long_durations;
         if self.has_longest_duration || are_half_hours_long { Verdict::Unlikely(why) } else { Verdict::Odd(why) }
+    }
+
+    /// Why no more should be left out until another call has come. It is no reason to hold a call back.
+    pub fn doubt_of_selection(&self) -> Option<String> {
+        let count = Some(self.unselected.surprise()).filter(|&count| count >= LEFT_OUT_MIN)?;
+        Some(format!(
+            "{count} records in a row have no call that --where and --each would keep, so their producer may have \
+             renamed a field or a value"
+        ))
     }
 
     fn verdict_on_names(&self) -> Option<Verdict> {

@@ -91,10 +91,17 @@ async fn what_a_condition_leaves_out_leaves_no_gap(kafka: &Kafka) {
     drop(misspelt);
     assert_eq!(feed(2, " --where type='moc' --dry-run").wait().code(), Some(1));
 
-    let _filtered = feed(3, " --where type='MOC'");
+    let filtered = feed(3, " --where type='MOC'");
     eventually("every id to be used", async || closed_below(&cluster, "kafka:typed:0").await == Some(3 + 3 * 198))
         .await;
     assert_each_once(&cluster, 200).await;
+
+    // Its producer renames the value.
+    kafka.send_to("typed", 0, (201..=1_300).map(|src| typed(src, "MO"))).await;
+    wait_for("a doubt", || filtered.output().contains("may have renamed").then_some(()));
+    assert!(closed_below(&cluster, "kafka:typed:0").await < Some(3 + 3 * 198 + 1_000));
+    kafka.send_to("typed", 0, [typed(201, "MOC")]).await;
+    assert_each_once(&cluster, 201).await;
 }
 
 async fn letters_after_calls_stop_a_feed_only_if_no_call_follows(kafka: &Kafka) {

@@ -9,7 +9,9 @@ use jiff::{SignedDuration, Timestamp};
 use prost_reflect::prost::encoding::decode_varint;
 use prost_reflect::prost_types::field_descriptor_proto::Type;
 use prost_reflect::prost_types::{self, DescriptorProto, EnumDescriptorProto, FileDescriptorProto};
-use prost_reflect::{DescriptorPool, DynamicMessage, FileDescriptor, Kind, MapKey, ReflectMessage, Value};
+use prost_reflect::{
+    DescriptorPool, DynamicMessage, FileDescriptor, Kind, MapKey, MessageDescriptor, ReflectMessage, Value,
+};
 
 use super::json::Json;
 use super::registry::Document;
@@ -50,12 +52,20 @@ impl Protobuf {
         let count = next()?;
         let mut descriptor = self.0.messages().nth(if count == 0 { 0 } else { next()? })?;
         for _ in 1..count {
-            // Producers do not count the messages that stand for maps.
-            let inner = descriptor.child_messages().filter(|it| !it.is_map_entry()).nth(next()?)?;
-            descriptor = inner;
+            descriptor = nested(&descriptor, next()?)?;
         }
         let mut json = Json::default();
         write_message(&mut json, &DynamicMessage::decode(descriptor, body).ok()?).map(|()| json.0)
+    }
+}
+
+/// A map is a nested message too. Confluent's Python counts those, and a producer that goes by the file's text would not.
+/// So an index is refused if it could mean either of two messages.
+fn nested(outer: &MessageDescriptor, index: usize) -> Option<MessageDescriptor> {
+    let with_maps = outer.child_messages().nth(index).filter(|it| !it.is_map_entry());
+    match (with_maps, outer.child_messages().filter(|it| !it.is_map_entry()).nth(index)) {
+        (Some(one), Some(other)) if one != other => None,
+        (one, other) => one.or(other),
     }
 }
 

@@ -168,7 +168,9 @@ async fn protobuf_is_read_with_its_defaults_known_types_and_imports() {
         "tags": {"a": "SMS"}, "trunk": null, "port": 0,
     });
     assert_eq!(read(&registry, 1, &body.concat()).await.unwrap(), Ok(expected));
-    for body in [&[][..], &[2, 4], &[4, 2, 2], &[1], &[0, 0x0a, 9, b'a']] {
+    let counting_maps = [[2, 1, 1].map(long).concat(), body[1..].concat()].concat();
+    assert_eq!(read(&registry, 1, &counting_maps).await.unwrap(), read(&registry, 1, &body.concat()).await.unwrap());
+    for body in [&[][..], &[2, 4], &[4, 2, 4], &[1], &[0, 0x0a, 9, b'a']] {
         assert!(read(&registry, 1, body).await.unwrap().is_err(), "{body:?}");
     }
 }

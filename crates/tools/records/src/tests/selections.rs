@@ -24,7 +24,7 @@ fn a_condition_has_sqls_answer_or_else_the_row_is_bad() {
         ("type = 'moc'", Ok(false)),
         ("type IN ('MTC', 'MOC') AND NOT roaming", Ok(true)),
         ("type NOT IN ('MOC') OR roaming = true", Ok(false)),
-        ("secs > 12 AND 13 > secs AND secs BETWEEN 12.5 AND 20 AND n > '5' AND n = 10.0", Ok(true)),
+        ("secs > 12 AND 13 > secs AND secs BETWEEN 12.5 AND 20 AND n > 5 AND n = 10.0", Ok(true)),
         ("src = 18446744073709551614", Ok(false)),
         ("dst LIKE '+44_7%' AND dst NOT LIKE '+4.%' AND dst NOT LIKE '44%'", Ok(true)),
         (r#"leg.kind = 'it''s' AND "record-id" = -3"#, Ok(true)),
@@ -49,9 +49,19 @@ fn a_condition_has_sqls_answer_or_else_the_row_is_bad() {
 #[test]
 fn a_condition_that_would_be_misread_is_refused() {
     let long = ["a = 1"; 20_000].join(" OR ");
-    for sql in
-        ["", "type = MOC", r#"type = "MOC""#, "a = NULL", "a + 1 = 2", "f(a)", "a = 1 b", "a = 1; x", "1 = 1", &long]
-    {
+    for sql in [
+        "",
+        "type = MOC",
+        r#"type = "MOC""#,
+        "a = NULL",
+        "a < '5'",
+        "a + 1 = 2",
+        "f(a)",
+        "a = 1 b",
+        "a = 1; x",
+        "1 = 1",
+        &long,
+    ] {
         assert!(sql.parse::<Condition>().is_err(), "{sql:.20}");
     }
     assert!(["a = 1"; 2_000].join(" OR ").parse::<Condition>().is_ok());
@@ -111,4 +121,26 @@ fn nothing_is_left_out_until_some_record_has_met_the_condition() {
     assert!(matches!(survey.verdict(), Verdict::Unproven { why, is_final: false } if why.contains("--where")));
     survey.add(&decoder.contents(br#"{"type": "MOC", "src": 1, "dst": 2}"#, STAMP));
     assert_eq!(survey.verdict(), Verdict::Sound);
+}
+
+#[test]
+fn a_long_run_without_a_call_is_doubted_unless_the_topic_has_had_such_runs() {
+    let (decoder, mut sent) = (only(json(Mapping::default()), "type = 'MOC'"), 0);
+    let mut survey = TopicSurvey::new(&decoder);
+    for (kind, count, is_doubted) in [
+        ("MOC", 1, false),
+        ("MO", 999, false),
+        ("MO", 1, true),
+        ("MOC", 1, false),
+        ("MO", 2_000, false),
+        ("MO", 1, true),
+    ] {
+        let record = format!(r#"{{"type": "{kind}", "src": 1, "dst": 2}}"#);
+        for _ in 0..count {
+            sent += 1;
+            let milliseconds = STAMP.milliseconds.map(|first| first + sent);
+            survey.add(&decoder.contents(record.as_bytes(), Timestamp { milliseconds, ..STAMP }));
+        }
+        assert_eq!(survey.doubt_of_selection().is_some(), is_doubted, "{sent}");
+    }
 }

@@ -206,6 +206,16 @@ fn an_abbreviation_is_read_only_as_the_named_zone_used_it() {
 }
 
 #[test]
+fn a_zones_whole_name_needs_no_option_and_overrides_one() {
+    for format in [TimeFormat::default(), in_london()] {
+        assert_eq!(read(format.clone(), "2026-05-14 10:15:00.000 Europe/Berlin"), Ok(QUARTER_PAST_EIGHT));
+        assert!(read(format.clone(), "2026-10-25 02:30:00 Europe/Berlin").unwrap_err().contains("ambiguous"));
+        assert!(read(format.clone(), "2026-05-14 10:15:00 Europe/Atlantis").unwrap_err().contains("tzdata"));
+        assert!(format.parse_by(Edition::Previous, b"2026-05-14 10:15:00 Europe/Berlin").is_err());
+    }
+}
+
+#[test]
 fn a_date_and_a_time_of_day_are_joined_once_both_are_named() {
     let joined = |pattern: Option<&str>, bytes: &[u8]| {
         let time_format = TimeFormat { pattern: pattern.map(|it| it.parse().unwrap()), ..in_london() };
