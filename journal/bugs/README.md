@@ -29,6 +29,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Alerts watched the fraud score while reads served the learned one](alerts-pass-over-the-learned-score.md)
 - [Alerts stayed open among idle replicas, and a restarted feed told a needless gap](alerts-stay-open-among-idle-replicas.md)
 - [After a restore, a feed of alerts sent nothing, and later went on with no gap](alerts-stop-after-a-restore.md)
+- [A rule on two programs got a second gap after a repair](second-gap-after-a-repair.md)
 - [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [A rule that was changed under its name went on with no gap](changed-rule-goes-on-without-a-gap.md)
 - [A program's column could hide a field of its alerts](column-hides-an-alerts-field.md)

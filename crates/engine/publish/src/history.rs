@@ -45,8 +45,8 @@ pub struct History {
     meetings: [Superstep; HISTORY_MEETINGS],
     /// The first superstep that was closed.
     first: Option<Superstep>,
-    /// The last superstep of the term before. Changes up to there may be of vertices whose rows are now elsewhere.
-    term_began: Superstep,
+    /// The last superstep before buckets last moved. Changes up to there may be of vertices whose rows are now elsewhere.
+    rows_moved: Superstep,
     /// By program.
     rises: Vec<Option<Rises>>,
 }
@@ -62,7 +62,7 @@ impl History {
             last: 0,
             meetings: [0; HISTORY_MEETINGS],
             first: None,
-            term_began: 0,
+            rows_moved: 0,
             rises: layout.schemas.iter().map(Rises::new).collect(),
         }
     }

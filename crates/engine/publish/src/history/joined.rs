@@ -59,7 +59,7 @@ impl<'a> Joined<'a> {
 
     /// Every change after this superstep is known.
     pub(super) fn complete_after(&self) -> Option<Superstep> {
-        let earliest = if self.parts.len() > 1 { self.history.term_began } else { 0 };
+        let earliest = if self.parts.len() > 1 { self.history.rows_moved } else { 0 };
         self.parts.iter().try_fold(earliest, |latest, part| Some(latest.max(part.changes.complete_after()?)))
     }
 
@@ -178,10 +178,13 @@ mod tests {
     }
 
     #[test]
-    fn it_is_a_gap_before_the_present_term_or_where_either_program_has_forgotten() {
+    fn it_is_a_gap_before_buckets_moved_or_where_either_program_has_forgotten() {
         let (mut history, states) = random_history(1);
         history.programs[0].forget_through(9);
         assert_eq!(search(&history, &states[SUPERSTEPS as usize], [1, SUPERSTEPS]).0, 9);
+        history.begin_term(&Arc::clone(&history.layout));
+        assert_eq!(search(&history, &states[SUPERSTEPS as usize], [1, SUPERSTEPS]).0, 9, "this term moves nothing");
+        history.homes = tidewater_protocol::epoch::Epoch::on_machines(["a", "b", "c", "d", "e"]).homes();
         history.begin_term(&Arc::clone(&history.layout));
         assert_eq!(search(&history, &states[SUPERSTEPS as usize], [1, SUPERSTEPS]), (SUPERSTEPS, Vec::new()));
     }

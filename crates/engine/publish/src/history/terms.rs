@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_exchange::{Channel, Inbox, Outbox, SendBuffers};
 use tidewater_model::Superstep;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::homes::BUCKETS;
 use tidewater_protocol::results::Layout;
 
 use super::changes::Changes;
@@ -26,8 +27,11 @@ impl History {
     /// Notes changes as this term's home from now on.
     pub(crate) fn begin_term(&mut self, layout: &Arc<Layout>) {
         self.layout = Arc::clone(layout);
-        self.homes = layout.epoch.homes();
-        self.term_began = self.last;
+        let before = std::mem::replace(&mut self.homes, layout.epoch.homes());
+        // The term that closes a repair moves no row, and must cost no feed a second gap.
+        if (0..BUCKETS).any(|bucket| before.of_bucket(bucket) != self.homes.of_bucket(bucket)) {
+            self.rows_moved = self.last;
+        }
         // A worker that has just joined was the home of nothing, so it has missed no change.
         self.programs.iter_mut().for_each(|program| program.forget_through(0));
     }
