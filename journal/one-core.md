@@ -34,6 +34,16 @@ before the deletion, after it, and after the crates were split. A recovery onto 
 | Workers lost at every hop | The same scenes, with refills, on one to three lanes. They fail if a refill falls back to a full run. |
 | Six campaigns without faults, and `storm-repairs` | All their seeds run on lanes: 1,070, where 280 did. None failed. |
 
+## Planted bugs
+
+24 of the paged core's were planted again in the code of lanes, and most of the rest had a twin there already. Five have no successor, since their code has none:
+two of compaction, the chunks of pieces, shared rows, and a starting value that a backfill replaces. Nor has "an edge pair that goes and comes back loses its
+common neighbours", since a tie stays until the sweep.
+
+Of the 40 that changed, 37 were caught where they were expected to be. Two change nothing on lanes, and were removed: a refill empties the writer of rows
+a second time, and a count of common neighbours has an undo record of its own before its tie goes. The third, a repair that does not fence the old term
+at once, passed 40 seeds of `repaired-losses`, and is caught by a unit test of `protocol`.
+
 ## What the deletion found
 
 The layout of a converging program's pages has parity, which was to be checked in every superstep. That check was a part of compaction, so lanes never

@@ -779,7 +779,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A repair does not fence the old term at once",
-        caught_in: "repaired-losses",
+        caught_in: "protocol",
         file: "crates/state/protocol/src/control/terms.rs",
         find: "former_members, is_declared: is_repair }",
         replace: "former_members, is_declared: false }",

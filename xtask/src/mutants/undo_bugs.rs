@@ -132,20 +132,6 @@ pub const UNDO_BUGS: &[Bug] = &[
         replace: "",
     },
     Bug {
-        name: "Undoing brings an edge pair back without its count",
-        caught_in: REPAIR_TESTS,
-        file: "crates/engine/lanes/src/lane/undo.rs",
-        find: "tie.meta);\n                self.set_common(slot, at, tie.common());",
-        replace: "tie.meta);",
-    },
-    Bug {
-        name: "Undoing keeps unsent rows",
-        caught_in: REPAIR_TESTS,
-        file: "crates/engine/compute/src/rounds/fixed/refill.rs",
-        find: "drop(part.writer.take());",
-        replace: "",
-    },
-    Bug {
         name: "Undoing keeps the changes that were about to be sent",
         caught_in: REPAIR_TESTS,
         file: "crates/engine/compute/src/rounds/fixed/refill.rs",
