@@ -291,7 +291,7 @@ updates and 20,000 reads a second, Kafka and 24 workers, on a 32-core machine, w
 These record what was measured and judged at the commits that they name. [The manual](../docs/performance.md) has the current figures.
 
 - Speed: [the present defaults on one machine](runs/one-machine.md), [against the release](speed-against-the-release.md), [the older benchmarks](runs/benchmarks.md), [their targets](runs/targets.md), [placement](runs/placement.md) and [the standard algorithms](runs/programs.md).
-- Faults: [the audit of the log and refills](runs/audit-of-the-log.md), [every promise with its verdict](runs/verdicts.md), [the same at `5af65ebc`](runs/promises.md), [an earlier audit](runs/audit.md), [the checker and the soak](runs/checker.md), and the black-box test's [campaigns](runs/black-box.md) and [checks](runs/black-box-checks.md).
+- Faults: [a check of every promise](runs/check-of-every-promise.md), [the audit of the log and refills](runs/audit-of-the-log.md), [every promise with its verdict](runs/verdicts.md), [the same at `5af65ebc`](runs/promises.md), [an earlier audit](runs/audit.md), [the checker and the soak](runs/checker.md), and the black-box test's [campaigns](runs/black-box.md) and [checks](runs/black-box-checks.md).
 
 ## Finer rules
 
