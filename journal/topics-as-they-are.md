@@ -18,7 +18,14 @@ A registry serves a `.proto` file as text, which `protox-parse` reads. It does n
 
 Only the registry's own word that it lacks a schema makes a dead letter. It is asked twice, a second apart, since one of its servers may lag. That pause is taken once in ten seconds, or a topic of junk would cost a second for each record.
 
-It has been tried against a mock of the registry's API and records that were put together by hand, and not against Confluent's server or serializers.
+It has been tried with the serializers of Confluent's Python client and a mock of the registry, and not against a real registry. That showed one wrong guess: the frame's index of a nested message counts the messages that stand for maps.
+Each format gave the right count of calls and sum of seconds for 300,000 records with seven fields and a condition. These are three runs of a development build on three shared cores, start-up included:
+
+| Format | The feed's processor time for a record |
+|---|---|
+| JSON | 13.5, 13.2 and 13.0 µs |
+| Avro | 16.9, 16.1 and 13.9 µs |
+| Protobuf | 22.4, 18.4 and 17.0 µs |
 
 ## A condition
 
