@@ -219,6 +219,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 | [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain | |
 | [mass-callers](mass-callers.md) | Why a caller's alert ended at 544 victims, and the cap and the monotone constraints on what calling more can change | Partly superseded by [learning-from-nothing](learning-from-nothing.md) |
 | [second-generator](second-generator.md) | Judging the score on frauds that its author never saw | |
+| [forgetting](forgetting.md) | Dropping a recycled number's calls, activity and mark, and ignoring its late calls | |
 | [call-fields](call-fields.md) | What is kept of durations, handsets and cells | |
 | [one-handset](one-handset.md) | One handset is one | |
 | [scoring-fields](scoring-fields.md) | The features of fields, the lists of handsets' users, and what both cost | |

@@ -36,6 +36,18 @@ def test_an_id_applies_once_and_a_bad_batch_not_at_all(cluster: Cluster) -> None
     assert edges(client) == [(0, LAST_ID, 30_000, 60)]
 
 
+def test_a_forgotten_number_loses_its_calls_and_takes_no_late_ones(cluster: Cluster) -> None:
+    client = cluster.client()
+    client.write([Insert(1, 2, time=600), Insert(3, 1, time=600), Insert(1, 4, time=6_000), Insert(2, 3, time=600)])
+    with pytest.raises(ValueError, match="time zone"):
+        client.forget(1, before=datetime.fromtimestamp(1_200, UTC).replace(tzinfo=None))
+    client.forget(1, before=datetime.fromtimestamp(1_200, UTC), reason="recycled")
+    client.write([Insert(1, 5, time=1_199), Insert(6, 1, time=1_200)])
+    assert edges(client) == [(1, 4, 1, 6_000), (2, 3, 1, 600), (6, 1, 1, 1_200)]
+    client.forget(1)
+    assert edges(client) == [(2, 3, 1, 600)]
+
+
 def test_new_data_gets_new_ids_and_uses_up_no_sources_or_gaps(cluster: Cluster) -> None:
     for dst in (2, 3, 4):
         cluster.client().write([Insert(1, dst, time=60)])

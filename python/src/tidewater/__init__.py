@@ -53,7 +53,7 @@ from .errors import (
 )
 from .imports import ImportedFile
 from .rules import Rule, Rules
-from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
+from .updates import Clear, Expire, Flag, Forget, Insert, OnlyIf, Unflag, Update
 
 __all__ = [
     "Alert",
@@ -73,6 +73,7 @@ __all__ = [
     "Expire",
     "Explanation",
     "Flag",
+    "Forget",
     "Found",
     "Gap",
     "Health",

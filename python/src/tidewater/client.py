@@ -7,6 +7,7 @@ import os
 import threading
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from datetime import datetime
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import quote
 
@@ -38,7 +39,7 @@ from .answers import (
 from .errors import IncompleteWarning, LateWarning, Refused, RepeatsWarning, TidewaterError
 from .imports import ImportedFile, list_files, undo_files
 from .rules import Rules
-from .updates import Clear, Flag, Insert, MarkState, OnlyIf, Unflag, Update, _as_row
+from .updates import Clear, Flag, Forget, Insert, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -189,6 +190,17 @@ class Client:
     def unflag(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Takes either mark away. With `only_if="cleared"`, for example, a flag stays."""
         return self._mark(map(Unflag, ids), reason, only_if)
+
+    def forget(self, *ids: int | str, before: int | datetime | None = None, reason: str | None = None) -> Written:
+        """Drops subscribers' marks, activities and calls in both directions, and ignores their late calls.
+
+        With `before`, in Unix seconds or as a time that has a zone, the calls from then on stay. It needs a writer's token.
+        """
+        if isinstance(before, datetime):
+            if before.utcoffset() is None:
+                raise ValueError("`before` needs a time zone")
+            before = int(before.timestamp())
+        return self.write((Forget(subscriber, before) for subscriber in ids), reason=reason)
 
     def _mark(self, marks: Iterable[Flag | Clear | Unflag], reason: str | None, only_if: MarkState | None) -> Written:
         return self.write((mark if only_if is None else OnlyIf(only_if, mark) for mark in marks), reason=reason)

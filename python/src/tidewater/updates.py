@@ -53,6 +53,18 @@ class Unflag(Struct, frozen=True, tag_field="op", tag="unflag", rename={"id": "s
     id: int | str
 
 
+class Forget(
+    Struct, frozen=True, omit_defaults=True, tag_field="op", tag="forget", rename={"id": "src", "before": "time"}
+):
+    """Drops a subscriber's mark, activity and calls: all, or those from `before` a time in Unix seconds.
+
+    A batch that has one cannot insert or expire.
+    """
+
+    id: int | str
+    before: int | None = None
+
+
 class OnlyIf(Struct, frozen=True):
     """A flag, clear or unflag that applies only if the subscriber is in this state at that point of the log."""
 
@@ -60,7 +72,7 @@ class OnlyIf(Struct, frozen=True):
     mark: Flag | Clear | Unflag
 
 
-Update = Insert | Expire | Flag | Clear | Unflag | OnlyIf
+Update = Insert | Expire | Flag | Clear | Unflag | Forget | OnlyIf
 
 
 def _as_row(fields: dict[str, Any]) -> dict[str, Any]:

@@ -144,7 +144,7 @@ fn replay(mut substream: History) -> Effect {
             }
             Change::Flag(id) => _ = flags.insert(id, true),
             Change::Unflag(id) | Change::Clear(id) => _ = flags.insert(id, false),
-            Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
+            Change::MarkIf { .. } | Change::Forget(_) => unreachable!("no stream has conditional marks or forgets"),
         }
     }
     let before = Fingerprint::of(substream.stream.base_visited().filter_map(|edge| {

@@ -125,7 +125,7 @@ fn replay(substream: History, counting: impl Fn(Edge) -> Option<(Pair, Calls)>) 
             Change::Insert(edge) => counting(edge).into_iter().for_each(|(pair, more)| {
                 edges.entry(pair).and_modify(|calls| *calls = calls.and(more)).or_insert(more);
             }),
-            Change::Flag(_) | Change::Unflag(_) | Change::Clear(_) | Change::MarkIf { .. } => {}
+            Change::Flag(_) | Change::Unflag(_) | Change::Clear(_) | Change::MarkIf { .. } | Change::Forget(_) => {}
             Change::Expire { .. } => unreachable!("a stream for a window has no expiries"),
         }
     }
@@ -137,7 +137,7 @@ pub(crate) fn flag_changes(substream: History) -> impl Iterator<Item = (VertexId
     substream.filter(|sent| !sent.is_retry).filter_map(|sent| match sent.change {
         Change::Flag(id) => Some((id, true)),
         Change::Unflag(id) | Change::Clear(id) => Some((id, false)),
-        Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
+        Change::MarkIf { .. } | Change::Forget(_) => unreachable!("no stream has conditional marks or forgets"),
         Change::Insert(_) | Change::Expire { .. } => None,
     })
 }

@@ -48,26 +48,38 @@ impl Activities {
         activity.recent.push(call);
     }
 
+    /// Leaves out whatever has a time that `is_dropped`. What the caps have left out by then does not come back.
+    pub(crate) fn forget(&mut self, window: Window, src: VertexId, is_dropped: impl Fn(Time) -> bool) {
+        let Some(activity) = self.0.get_mut(&src) else { return };
+        *activity = capped(std::mem::take(activity), window, src);
+        activity.buckets.retain(|(day, _)| !is_dropped(*day));
+        activity.handsets.retain(|link| !is_dropped(link.time));
+        activity.cells.retain(|link| !is_dropped(link.time));
+        activity.recent.retain(|call| !is_dropped(call.time));
+    }
+
     /// The activities that are not empty at the window's stream time.
     pub(crate) fn at(&self, window: Window) -> BTreeMap<VertexId, ActivityContents> {
-        let all = self.0.iter().map(|(&src, kept)| {
-            let mut activity = kept.clone();
-            remove_ended(&mut activity, window, src);
-            activity.buckets.sort_by_key(|(day, _)| *day);
-            for (links, most) in [(&mut activity.handsets, 16), (&mut activity.cells, 8)] {
-                links.sort_by_key(|link| Reverse((window.end(src, link.time), link.value)));
-                links.truncate(most);
-                links.sort_by_key(|link| link.value);
-            }
-            activity.recent.sort_by_key(|it| {
-                let is_text = it.kind == CallKind::Sms;
-                Reverse((recent_until(window, src, it), it.time, it.dst, it.duration, is_text, it.is_answered))
-            });
-            activity.recent.truncate(1024);
-            (src, activity)
-        });
+        let all = self.0.iter().map(|(&src, kept)| (src, capped(kept.clone(), window, src)));
         all.filter(|(_, activity)| *activity != ActivityContents::default()).collect()
     }
+}
+
+/// What a cluster has of an activity at the window's stream time.
+fn capped(mut activity: ActivityContents, window: Window, src: VertexId) -> ActivityContents {
+    remove_ended(&mut activity, window, src);
+    activity.buckets.sort_by_key(|(day, _)| *day);
+    for (links, most) in [(&mut activity.handsets, 16), (&mut activity.cells, 8)] {
+        links.sort_by_key(|link| Reverse((window.end(src, link.time), link.value)));
+        links.truncate(most);
+        links.sort_by_key(|link| link.value);
+    }
+    activity.recent.sort_by_key(|it| {
+        let is_text = it.kind == CallKind::Sms;
+        Reverse((recent_until(window, src, it), it.time, it.dst, it.duration, is_text, it.is_answered))
+    });
+    activity.recent.truncate(1024);
+    activity
 }
 
 /// A caller's different handsets, in whatever forms they were logged.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{ActivityContents, Edge, Fields, Time, VertexId};
+use tidewater_model::{ActivityContents, Edge, Fields, Forget, Time, VertexId};
 
 use crate::activity::Activities;
 use crate::fraud::hash;
@@ -62,6 +62,23 @@ impl Callers {
         self.shards.par_iter_mut().with_min_len(shards_per_task(deferred.unwrap_or(0))).for_each(|shard| {
             std::mem::take(&mut shard.deferred).into_iter().for_each(|(edit, window)| shard.edit(edit, window));
         });
+    }
+
+    /// Drops the calls from and to some numbers, and their activities, by the times that a cluster gives back.
+    pub(crate) fn forget(&mut self, forgets: &[Forget], window: Window) {
+        self.set_deferring(self.deferred.is_some());
+        let mut by_number = BTreeMap::<VertexId, Vec<Forget>>::new();
+        forgets.iter().for_each(|&forget| by_number.entry(forget.id).or_default().push(forget));
+        let drops = |id, time| by_number.get(&id).into_iter().flatten().any(|it| !it.keeps_later || time < it.before);
+        let calls = self.shards.iter().map(|shard| shard.calls.len()).sum();
+        self.shards.par_iter_mut().with_min_len(shards_per_task(calls)).for_each(|shard| {
+            shard.calls.retain(|&(src, dst, _), &mut (_, time)| {
+                [src, dst].into_iter().all(|id| !by_number.contains_key(&id) || !drops(id, window.rounded(src, time)))
+            });
+        });
+        for &id in by_number.keys() {
+            self.shard_of(id).activities.forget(window, id, |time| drops(id, window.rounded(id, time)));
+        }
     }
 
     pub(crate) fn resume_activity(&mut self, caller: VertexId, contents: ActivityContents) {

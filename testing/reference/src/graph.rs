@@ -6,8 +6,8 @@ use std::ops::{Range, RangeInclusive};
 use rayon::prelude::*;
 use tidewater_model::leap::LeapState;
 use tidewater_model::{
-    ActivityContents, Attributed, Change, Dating, Edge, Fields, Inserts, Mark, MarkNote, Position, Record, Source,
-    SourceChange, Time, VertexId,
+    ActivityContents, Attributed, Change, Dating, Edge, Fields, Forget, Inserts, Mark, MarkNote, Position, Record,
+    Source, SourceChange, Time, VertexId,
 };
 
 use crate::Snapshot;
@@ -23,6 +23,10 @@ pub struct Graph {
     callers: Callers,
     marks: BTreeMap<VertexId, Mark>,
     notes: BTreeMap<VertexId, MarkNote>,
+    /// The time before which each forgotten number's calls are ignored.
+    forgotten: BTreeMap<VertexId, Time>,
+    /// Those of the record that is being applied.
+    forgets: Vec<Forget>,
     ids: Ids,
     /// From the first dated record on, if there is a window.
     leaps: Option<Leaps>,
@@ -75,6 +79,8 @@ impl Graph {
             callers: Callers::new(),
             marks: BTreeMap::new(),
             notes: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
+            forgets: Vec::new(),
             ids: Ids::default(),
             leaps: None,
             position: 0,
@@ -119,6 +125,11 @@ impl Graph {
     /// Takes over the calls that waited where the log was [skipped](Self::skip_to) to, and the counts that judge them.
     pub fn note_leap_state(&mut self, state: Option<LeapState>) {
         self.leaps = self.window.seconds.zip(state).map(|(window, state)| Leaps::resume(window, state));
+    }
+
+    /// Takes over the numbers that had been forgotten there. Their calls that still counted must have been given already.
+    pub fn note_forgotten(&mut self, times: impl Iterator<Item = (VertexId, Time)>) {
+        self.forgotten.extend(times);
     }
 
     /// Takes over a caller's activity as it was there.
@@ -250,6 +261,22 @@ impl Graph {
         }
         let released = self.leaps.as_mut().map(|leaps| leaps.release(self.window.stream_time, dating));
         released.into_iter().flatten().for_each(|(call, fields)| self.insert(call, fields));
+        self.finish_forgets();
+    }
+
+    /// Drops the calls of the numbers that a record has forgotten. The 100,000 with the latest times are remembered.
+    fn finish_forgets(&mut self) {
+        let forgets = std::mem::take(&mut self.forgets);
+        if forgets.is_empty() {
+            return;
+        }
+        self.callers.forget(&forgets, self.window);
+        for Forget { id, before, .. } in forgets {
+            self.forgotten.insert(id, before.max(self.forgotten.get(&id).copied().unwrap_or(0)));
+        }
+        let mut times = Vec::from_iter(self.forgotten.iter().map(|(&id, &before)| (before, id)));
+        times.sort_unstable();
+        times.iter().rev().skip(100_000).for_each(|(_, id)| _ = self.forgotten.remove(id));
     }
 
     /// Whether a new update applies at once. If not, it waits.
@@ -269,7 +296,13 @@ impl Graph {
     fn mark(&mut self, change: Change, note: Option<&MarkNote>) {
         let id = change.ends().0;
         let before = self.marks.get(&id).copied();
-        self.change(change);
+        match change {
+            Change::Forget(forget) => {
+                self.forgets.push(forget);
+                self.change(Change::Unflag(id));
+            }
+            change => self.change(change),
+        }
         let after = self.marks.get(&id).copied();
         let is_refused = matches!(change, Change::MarkIf { expected, .. } if expected != before);
         if before != after || (!is_refused && note.is_some_and(|note| note.reason.is_some())) {
@@ -289,6 +322,10 @@ impl Graph {
             Change::MarkIf { id, expected, .. } if self.marks.get(&id).copied() != expected => {}
             Change::MarkIf { id, mark: Some(mark), .. } => _ = self.marks.insert(id, mark),
             Change::MarkIf { id, mark: None, .. } => _ = self.marks.remove(&id),
+            Change::Forget(_) => {
+                self.mark(change, None);
+                self.finish_forgets();
+            }
         }
     }
 
@@ -327,6 +364,9 @@ impl Graph {
     pub fn insert(&mut self, call: Edge, fields: Option<Fields>) {
         if call.src != call.dst {
             self.advance(call.time);
+            if [call.src, call.dst].iter().any(|id| self.forgotten.get(id).is_some_and(|&before| call.time < before)) {
+                return;
+            }
             self.callers.edit(Edit::Insert(call, fields.filter(|_| self.window.seconds.is_some())), self.window);
         }
     }

@@ -34,6 +34,7 @@ impl Load {
         let setup = cluster.setup.lock();
         let mut stream = Stream::new(cluster.world.rng(), setup.shape, setup.settings.window);
         (stream.has_fields, stream.has_spans) = (setup.has_fields, setup.has_spans);
+        stream.has_forgets = setup.has_forgets;
         Self { cluster: Arc::clone(cluster), stream: Mutex::new(stream), asks_for_full_runs: true.into() }
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Setup {
     pub has_fields: bool,
     /// Whether files take spans, and gateways say what has become of each write.
     pub has_spans: bool,
+    /// Whether numbers are forgotten.
+    pub has_forgets: bool,
     /// The memory in which gateways keep the scores, if they do.
     pub screening_bytes: Option<u64>,
     /// Whether lost workers are repaired in place. Without it, every loss tests a whole recovery.
@@ -69,6 +71,7 @@ impl Setup {
             shape,
             has_fields: false,
             has_spans: false,
+            has_forgets: false,
             screening_bytes: None,
             repairs: false,
         }

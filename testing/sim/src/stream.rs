@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidewater_model::{
-    Batch, BulkChunk, Change, Edge, Import, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
+    Batch, BulkChunk, Change, Edge, Forget, Import, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
 };
 use tidewater_reference::Snapshot;
 
@@ -59,6 +59,8 @@ pub(crate) struct Stream {
     pub has_fields: bool,
     /// Whether files take spans among its times.
     pub has_spans: bool,
+    /// Whether it forgets numbers.
+    pub has_forgets: bool,
     rng: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -79,6 +81,7 @@ impl Stream {
             declares_imports: false,
             has_fields: false,
             has_spans: false,
+            has_forgets: false,
             rng,
             shape,
             window,
@@ -96,6 +99,10 @@ impl Stream {
         let write = match self.rng.u8(..21) {
             _ if self.declares_imports && (self.sent.is_empty() || self.rng.u8(..8) == 0) => {
                 Write { record: Record::Source(self.import_change()), object: None }
+            }
+            _ if self.has_forgets && self.rng.u8(..6) == 0 => {
+                let changes = (0..self.rng.usize(1..5)).map(|_| self.forget_or_flag()).collect();
+                self.batch(changes)
             }
             20 => Write { record: Record::Source(self.source_change()), object: None },
             0 if !self.sent.is_empty() && self.has_imports => self.sent[self.rng.usize(..self.sent.len())].clone(),
@@ -168,6 +175,18 @@ impl Stream {
                 Change::Expire { src, dst }
             }
             _ => Change::Insert(self.call()),
+        }
+    }
+
+    /// A forget's time may lie a little ahead, so that many calls are late.
+    fn forget_or_flag(&mut self) -> Change {
+        let id =
+            if self.rng.u8(..8) == 0 { self.rng.u64(..STARS) } else { Self::subscriber(self.shape, &mut self.rng) };
+        let span = self.window.unwrap_or(200);
+        let before = self.time.saturating_add(span / 4).saturating_sub(self.rng.u32(..=span));
+        match self.rng.u8(..5) {
+            0 => Change::Flag(id),
+            kind => Change::Forget(Forget { id, before, keeps_later: kind > 1 }),
         }
     }
 

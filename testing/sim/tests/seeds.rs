@@ -221,6 +221,12 @@ fn a_replica_that_stays_down_stops_holding_the_log_back() {
 }
 
 #[test]
+fn forgotten_numbers_lose_what_the_reference_says_with_faults_and_without() {
+    passes(Scenario::CalmForgets, 40, &["activities checked", "moves", "hubs demoted"]);
+    passes(Scenario::StormForgets, 30, &["activities checked", "repairs"]);
+}
+
+#[test]
 fn writers_are_told_of_repeats_and_spans_through_storms() {
     passes(Scenario::StormSpans, 40, &["void records told of", "repeats told of", "calls within spans"]);
 }

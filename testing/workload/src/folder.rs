@@ -67,7 +67,7 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
             Change::Flag(src) => write!(stream, "flag,{src},,,{time}"),
             Change::Clear(src) => write!(stream, "clear,{src},,,{time}"),
             Change::Unflag(src) => write!(stream, "unflag,{src},,,{time}"),
-            Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
+            Change::MarkIf { .. } | Change::Forget(_) => unreachable!("no stream has conditional marks or forgets"),
         }?;
         if has_fields { writeln!(stream, "{}", Columns(fields)) } else { writeln!(stream) }?;
         if let (Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst }, false) = (change, is_retry) {

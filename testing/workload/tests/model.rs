@@ -33,7 +33,7 @@ impl Graph {
             Change::Expire { src, dst } => assert!(self.edges.remove(&(src, dst)).is_some(), "{change:?} is not live"),
             Change::Flag(id) => assert!(self.flags.insert(id)),
             Change::Unflag(id) | Change::Clear(id) => assert!(self.flags.remove(&id)),
-            Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
+            Change::MarkIf { .. } | Change::Forget(_) => unreachable!("no stream has conditional marks or forgets"),
         }
     }
 
@@ -170,7 +170,7 @@ fn neighbouring_changes_touch_different_people() {
     let callers = world(Model::new(400_000_000, 8)).changes(Share::WHOLE).skip(300_000).take(10_000);
     let ends = callers.flat_map(|change| match change {
         Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } => [src, dst],
-        Change::Flag(id) | Change::Unflag(id) | Change::Clear(id) | Change::MarkIf { id, .. } => [id, id],
+        mark => [mark.ends().0; 2],
     });
     assert_near(ends.collect::<HashSet<_>>().len() as f64, 20_000.0, 0.1);
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldColumn, Fields, MarkNote, SourceChange, Time, VertexId};
+use crate::{FieldColumn, Fields, Forget, MarkNote, SourceChange, Time, VertexId};
 
 /// The most updates that one batch may hold.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -41,6 +41,8 @@ pub enum Change {
     /// decision then cannot undo a colleague's that the analyst has not seen.
     #[allow(missing_docs)]
     MarkIf { id: VertexId, expected: Option<Mark>, mark: Option<Mark> },
+    /// Takes away a subscriber's mark as [`Change::Unflag`] does, and its calls too. It shares its batch only with marks.
+    Forget(Forget),
 }
 
 /// What an analyst has found a subscriber to be. Each mark replaces the other.
@@ -74,9 +76,9 @@ impl Change {
         }
     }
 
-    /// Whether it sets or removes a [`Mark`], and so touches no edge.
+    /// Whether it sets or removes a [`Mark`], and so is about one vertex.
     pub fn is_mark(self) -> bool {
-        matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_) | Self::MarkIf { .. })
+        matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_) | Self::MarkIf { .. } | Self::Forget(_))
     }
 
     /// The time of the call that it inserts. A self-call is none.
@@ -95,6 +97,7 @@ impl Change {
             Self::Insert(edge) => (edge.src, edge.dst),
             Self::Expire { src, dst } => (src, dst),
             Self::Flag(id) | Self::Unflag(id) | Self::Clear(id) | Self::MarkIf { id, .. } => (id, id),
+            Self::Forget(Forget { id, .. }) => (id, id),
         }
     }
 }
@@ -194,6 +197,11 @@ impl Batch {
             |one: &Update, next: &Update| one.source == next.source && one.seq.checked_add(1) == Some(next.seq);
         let runs = self.updates.chunk_by(follows);
         runs.map(|run| (&self.sources[usize::from(run[0].source)], run[0].seq..=run[run.len() - 1].seq, run))
+    }
+
+    /// Whether any of its updates forgets a number.
+    pub fn has_forgets(&self) -> bool {
+        self.updates.iter().any(|update| matches!(update.change, Change::Forget(_)))
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

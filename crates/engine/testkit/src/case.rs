@@ -53,6 +53,7 @@ impl Step {
             Self::Change(Change::Flag(id) | Change::Clear(id) | Change::Unflag(id) | Change::MarkIf { id, .. })
             | Self::Move { id, .. } => vec![id],
             Self::Crowd { callee, .. } | Self::Disperse { callee, .. } => vec![callee],
+            Self::Change(Change::Forget(_)) => unreachable!("no history has forgets"),
             Self::FullRun | Self::EndOfSuperstep => Vec::new(),
         }
     }
@@ -181,6 +182,7 @@ impl fmt::Display for Step {
             Self::Change(Change::Expire { src, dst }) => write!(out, "the calls of {src} to {dst} expire"),
             Self::Change(Change::Flag(id)) => write!(out, "{id} is flagged"),
             Self::Change(Change::Clear(id)) => write!(out, "{id} is cleared"),
+            Self::Change(Change::Forget(_)) => unreachable!("no history has forgets"),
             Self::Change(Change::Unflag(id)) => write!(out, "{id} loses its mark"),
             Self::Change(Change::MarkIf { id, expected, mark }) => {
                 write!(out, "{id} becomes {} if it is {}", Mark::state_name(mark), Mark::state_name(expected))

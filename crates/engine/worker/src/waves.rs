@@ -76,10 +76,13 @@ impl Waves {
             let Received { wave, inbox } = received;
             if !wave.chunks.is_empty() {
                 let turns = wave.chunks.len().div_ceil(peers.worker_count());
-                chunks.deal(peers, wave.chunks);
+                chunks.deal(peers, wave.chunks.into_iter().map(|it| it.ignoring(wave.forgotten.clone())).collect());
                 core.import(peers, inbox, (&mut chunks, turns), wave.times).await?;
             } else if wave.plan.as_ref().is_none_or(|plan| plan.has_news) {
                 core.apply(peers, inbox, None, wave.times).await?;
+            }
+            if !wave.forgets.is_empty() {
+                core.forget(peers, &wave.forgets).await?;
             }
             if let Some(plan) = wave.plan {
                 self.fallback = None;

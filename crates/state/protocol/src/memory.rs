@@ -188,7 +188,9 @@ impl Demand {
                             ends.add(edge);
                         }
                         Change::Flag(_) | Change::Clear(_) | Change::MarkIf { mark: Some(_), .. } => demand.marks += 1,
-                        Change::Unflag(_) | Change::MarkIf { mark: None, .. } => demand.unflags += 1,
+                        Change::Unflag(_) | Change::MarkIf { mark: None, .. } | Change::Forget(_) => {
+                            demand.unflags += 1
+                        }
                         Change::Expire { .. } => demand.expiries += 1,
                     }
                 }

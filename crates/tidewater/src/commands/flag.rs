@@ -41,16 +41,19 @@ pub async fn run(
     let change = |id| condition.map_or(change(id), |(_, expected)| change(id).only_if(expected));
     let changes = Vec::from_iter(ids.iter().copied().map(change));
     let position = send(&client, &changes, reason.as_deref().unwrap_or_default()).await?;
-    // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
-    let effect = match client.status(Wanted::including(position)).await {
-        Ok(status) => {
-            warn_if_none_has_calls(&client, &ids).await;
-            format!("scores include it from superstep {}", status.superstep)
-        }
-        Err(_) => "scores do not include it yet".into(),
-    };
+    let effect = await_effect(&client, position).await;
+    if effect.is_ok() {
+        warn_if_none_has_calls(&client, &ids).await;
+    }
+    let effect = effect.unwrap_or_else(|not_yet| not_yet);
     let scope = only_if.map(|state| format!(", for the numbers that were {state} at that point")).unwrap_or_default();
     output.print(&Acknowledgement { position }, |_| format!("Saved at position {position}{scope}; {effect}."))
+}
+
+/// Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
+pub(super) async fn await_effect(client: &Client, position: Position) -> Result<String, String> {
+    let status = client.status(Wanted::including(position)).await.map_err(|_| "scores do not include it yet")?;
+    Ok(format!("scores include it from superstep {}", status.superstep))
 }
 
 /// Returns the position of the last batch, once all are durable.
@@ -68,9 +71,9 @@ pub(super) async fn send(client: &Client, marks: &[Change], reason: &str) -> Res
     Ok(position)
 }
 
-/// Marks that meet no call often mean that the numbers were not read as they were meant. The marks are saved by now, so a
-/// failure to look is no failure of the command.
-async fn warn_if_none_has_calls(client: &Client, ids: &[VertexId]) {
+/// Marks that meet no call often mean that the numbers were not read as they were meant. A failure to look is no
+/// failure of the command.
+pub(super) async fn warn_if_none_has_calls(client: &Client, ids: &[VertexId]) {
     let sample = &ids[..ids.len().min(LOOKUP_IDS_MAX)];
     let found = client.neighbourhoods(sample, 0, Wanted::LATEST).await;
     if found.is_ok_and(|found| found.value.subscribers.iter().all(|subscriber| subscriber.degree == 0)) {

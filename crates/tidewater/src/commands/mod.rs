@@ -12,6 +12,7 @@ mod explain;
 mod export;
 mod feed;
 mod flag;
+mod forget;
 mod gateway;
 mod get;
 mod init;
@@ -50,7 +51,7 @@ use {tidewater_backup as backup, tidewater_import as import, tidewater_snapshots
 /// How the help and the manual list the commands.
 pub const HEADINGS: &[Heading] = &[
     ("Everyday commands", "demo up import feed status get explain rings flag query export backup"),
-    ("Investigating", "clear unflag mark review rule evidence case snapshot history threshold"),
+    ("Investigating", "clear unflag forget mark review rule evidence case snapshot history threshold"),
     ("Scores and programs", "train model shadow program run"),
     ("Deploying", "init coordinator worker gateway certificates token"),
     ("Operating", "advance retire imports sources migration verify checksum"),
@@ -89,6 +90,8 @@ pub enum Command {
     Clear(flag::Arguments),
     /// Take either mark away
     Unflag(flag::Arguments),
+    /// Drop a number's calls, activity and mark, and ignore its late calls, as when it gets a new owner
+    Forget(forget::Arguments),
     /// Show who flagged or cleared a subscriber, when and why
     Mark(mark::Arguments),
     /// Ask a question in SQL, which one superstep answers
@@ -206,6 +209,7 @@ impl Command {
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
             Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
+            Self::Forget(arguments) => block_on(forget::run(arguments)),
             Self::Mark(arguments) => block_on(mark::run(arguments)),
             Self::Query(arguments) => block_on(query::run(arguments)),
             Self::Snapshot(arguments) => block_on(past::snapshot::run(arguments)),

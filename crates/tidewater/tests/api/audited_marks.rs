@@ -10,7 +10,7 @@ fn lines(cluster: &Cluster) -> Vec<Value> {
 }
 
 /// Sends a batch, and returns the lines of its request once they include its outcome.
-async fn audited(cluster: &Cluster, rows: &str) -> Vec<Value> {
+pub(super) async fn audited(cluster: &Cluster, rows: &str) -> Vec<Value> {
     lines_about(cluster, &post_rows(cluster, rows).await.json()["position"]).await
 }
 

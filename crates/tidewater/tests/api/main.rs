@@ -22,6 +22,7 @@ mod feed_ids;
 mod feeds;
 mod files;
 mod floors;
+mod forgetting;
 mod gate;
 mod halts;
 mod hubs;

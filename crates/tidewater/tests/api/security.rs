@@ -130,6 +130,18 @@ async fn only_an_admin_replaces_a_file_which_may_be_another_tokens_and_the_audit
     assert_eq!(lines, [r#""Ada" "calls" 1"#]);
 }
 
+#[tokio::test]
+async fn an_analyst_may_unflag_a_number_but_only_a_writer_may_forget_it() {
+    let guarded = Guarded::start().await;
+    let send = async |token: &str, source: &str, change| {
+        guarded.client(Some(token)).write(&Batch::numbered(Source::new(source).unwrap(), 0, [change])).await
+    };
+    let forget = Change::Forget(tidewater_model::Forget::all(SUBSCRIBER));
+    assert!(matches!(send(&guarded.analyst, "Ann", forget).await, Err(Error::Refused(it)) if it.status == 403));
+    send(&guarded.analyst, "Ann", Change::Unflag(SUBSCRIBER)).await.unwrap();
+    send(&guarded.tokens[1], "billing", forget).await.unwrap();
+}
+
 /// The first record that a TLS client sends.
 async fn tls_greeting(client: reqwest::Client) -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -127,6 +127,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
             Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),
             Saved::Note(id, note) => graph.resume_note(id, note),
         })?;
+        sequencer.forgotten().inspect(|forgotten| graph.note_forgotten(forgotten.iter()));
         Ok(graph)
     })
     .await?

@@ -236,7 +236,7 @@ pub fn csv(batch: &Batch) -> String {
             Change::Flag(id) => writeln!(text, "flag,{id},,,"),
             Change::Clear(id) => writeln!(text, "clear,{id},,,"),
             Change::Unflag(id) => writeln!(text, "unflag,{id},,,"),
-            Change::MarkIf { .. } => unreachable!("the load has no conditional marks"),
+            Change::MarkIf { .. } | Change::Forget(_) => unreachable!("the load has no conditional marks or forgets"),
         };
     }
     text

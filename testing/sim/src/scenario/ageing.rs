@@ -237,6 +237,7 @@ fn setup() -> Setup {
         repairs: false,
         has_fields: false,
         has_spans: false,
+        has_forgets: false,
         screening_bytes: None,
         coordinators: 2,
         are_coordinators_told: true,

@@ -332,4 +332,8 @@ pub enum Scenario {
     StormUndos = 200,
     /// Files are undone after the log has been trimmed past them, and every worker is lost during the replay
     TrimmedUndos,
+    /// `calm` or one of its kinds, in which numbers are forgotten
+    CalmForgets,
+    /// The same for `import-storm`
+    StormForgets,
 }

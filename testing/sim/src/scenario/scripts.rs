@@ -16,6 +16,8 @@ impl Scenario {
             Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).boxed_local(),
             Self::CalmFields | Self::CalmScoredFields => calm::run(load, Vec::new()).boxed_local(),
             Self::StormFields | Self::StormScoredFields => storm::with_imports(load).boxed_local(),
+            Self::CalmForgets => calm::run(load, Vec::new()).boxed_local(),
+            Self::StormForgets => storm::with_imports(load).boxed_local(),
             Self::WaitingFields => leaps::wrong_dates(load).boxed_local(),
             Self::Screenings => unreachable!("it plays the script of another scenario"),
             Self::StormUndos => undos::in_a_storm(load).boxed_local(),

@@ -31,6 +31,12 @@ impl Scenario {
                 (setup.settings.trim_after, setup.settings.limits.deltas_max) = (Some(Duration::ZERO), 4);
                 return setup;
             }
+            Self::CalmForgets | Self::StormForgets => {
+                let calm = [Self::Calm, Self::CalmSuspicion, Self::CalmFields, Self::CalmScoredFields];
+                let storms = [Self::ImportStorm, Self::StormRepairs, Self::StormFields, Self::StormScoredFields];
+                let kind = pick(rng, if self == Self::CalmForgets { calm } else { storms });
+                return Setup { has_forgets: true, ..kind.setup(rng) };
+            }
             Self::StormFields => return fields::setup(Self::ImportStorm.setup(rng), rng),
             Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
             Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),

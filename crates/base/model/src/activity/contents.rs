@@ -2,7 +2,7 @@
 
 use super::links::{self, StoredLink};
 use super::{Activity, Bucket, Link, RecentCall, varint};
-use crate::{Time, VertexId, Window};
+use crate::{Forget, Time, VertexId, Window};
 
 /// All that an [`Activity`] holds, in the orders in which that gives it. Handsets are in the forms in which they were
 /// logged.
@@ -27,6 +27,15 @@ impl From<Activity<'_>> for ActivityContents {
 }
 
 impl ActivityContents {
+    /// Leaves out the buckets that a forget drops, with their recent calls and the links that were last used in them.
+    pub fn forget(&mut self, forget: Forget, window: Window) {
+        self.buckets.retain(|&(time, _)| !forget.drops(time));
+        self.handsets.retain(|link| !forget.drops(link.time));
+        self.cells.retain(|link| !forget.drops(link.time));
+        self.recent
+            .retain(|call| !forget.drops(window.earliest_call(forget.id, window.last_tick(forget.id, call.time))));
+    }
+
     /// The bytes that [`Activity::new`] takes.
     pub fn pack(&self, caller: VertexId, window: Window) -> Vec<u8> {
         let mut bytes = Vec::new();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tidewater_exchange::{Inbox, Outbox, Peers};
 use tidewater_lanes::{Bytes, Counts, Needs, Store};
-use tidewater_model::{Inserts, Rank, Time};
+use tidewater_model::{Forget, Inserts, Rank, Time};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, MigrationStep, Policy};
 use tidewater_protocol::error::EpochError;
@@ -153,6 +153,13 @@ impl Core {
     ) -> Result<(), EpochError> {
         peers.lanes().begin_superstep();
         self.shard.apply(peers, inbox, rows, times).await?;
+        self.upkeep.serve(self.shard.store_mut());
+        Ok(())
+    }
+
+    /// Follows the wave whose last record has these forgets, as [`Shard::forget`] does.
+    pub async fn forget(&mut self, peers: &mut Peers, forgets: &[Forget]) -> Result<(), EpochError> {
+        self.shard.forget(peers, forgets).await?;
         self.upkeep.serve(self.shard.store_mut());
         Ok(())
     }

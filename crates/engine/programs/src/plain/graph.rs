@@ -26,7 +26,7 @@ pub(super) struct Node {
 }
 
 impl Graph {
-    /// What these changes make of an empty graph that has no window.
+    /// What these changes make of an empty graph that has no window. None may be a [`Change::Forget`].
     pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
         let mut edges = BTreeMap::<(VertexId, VertexId), u32>::new();
         let mut marks = BTreeMap::new();
@@ -41,6 +41,7 @@ impl Graph {
                 Change::Flag(id) => _ = marks.insert(id, Mark::Flagged),
                 Change::Clear(id) => _ = marks.insert(id, Mark::Cleared),
                 Change::Unflag(id) => _ = marks.remove(&id),
+                Change::Forget(_) => panic!("a plain graph keeps no times, which a forget needs"),
                 Change::MarkIf { id, expected, .. } if marks.get(&id).copied() != expected => {}
                 Change::MarkIf { id, mark: Some(mark), .. } => _ = marks.insert(id, mark),
                 Change::MarkIf { id, mark: None, .. } => _ = marks.remove(&id),

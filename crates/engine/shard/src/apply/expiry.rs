@@ -9,7 +9,7 @@ use tidewater_exchange::sorting::in_stages;
 use tidewater_exchange::{Channel, Inbox, SendBuffers};
 use tidewater_host::{Lanes, Mail, Post};
 use tidewater_lanes::{Edit, Lane, Slot, Store};
-use tidewater_model::{Time, VertexId, Window};
+use tidewater_model::{Rank, Time, VertexId, Window};
 use tidewater_protocol::error::EpochError;
 
 use super::editor::OtherEnd;
@@ -27,9 +27,11 @@ pub(super) struct Ending {
 }
 
 #[derive(Clone, Copy)]
-enum Side {
+pub(super) enum Side {
     /// With a bit for each tick that has come.
     Caller { ticks: u8 },
+    /// A caller without a window, all of whose calls go.
+    WholeCaller,
     /// With the weight that is left, which is less than it was.
     Callee { weight: u32 },
 }
@@ -58,22 +60,7 @@ impl Ticking {
         ledger: &mut Ledger,
         mail: &mut Mail<Ending>,
     ) -> SendBuffers {
-        let (found, mut to_callees) = (self.find(lane, edges_max, &mut ledger.due), SendBuffers::default());
-        for [_, near, now] in in_stages(&found) {
-            near.inspect(|found| store.lane(found.callee).fetch_head(found.callee));
-            let Some(&Found { caller, callee, ticks, lower_weight }) = now else { continue };
-            let [src, dst] =
-                [caller, callee].map(|slot| OtherEnd { slot, vertex: store.head(slot).check().vertex_ref() });
-            mail.send(lane.number(), Ending { slot: caller, other: dst, side: Side::Caller { ticks } });
-            let (Some(weight), owner) = (lower_weight, dst.vertex.place.owner()) else { continue };
-            if owner == ledger.rank {
-                let ending = Ending { slot: callee, other: src, side: Side::Callee { weight } };
-                mail.send(store.layout().lane_of(callee), ending);
-            } else {
-                to_callees.write_plain(owner, &RoutedExpiry { src: src.vertex.id, dst: dst.vertex.id, weight });
-            }
-        }
-        to_callees
+        post(&self.find(lane, edges_max, &mut ledger.due), (store, lane), ledger.rank, mail)
     }
 
     fn find(&mut self, lane: &Lane, edges_max: usize, due: &mut Vec<Slot>) -> Vec<Found> {
@@ -92,7 +79,7 @@ impl Ticking {
                 let left = Edit::EndTicks(ticks).apply(lane.edge_pair(caller, tie)).made.weight();
                 // A weight that had stopped growing may be none the lower.
                 let lower_weight = (left < lane.weights(caller, tie).made).then_some(left);
-                found.push(Found { caller, callee: tie.other, ticks, lower_weight });
+                found.push(Found { caller, callee: tie.other, side: Side::Caller { ticks }, lower_weight });
                 next = lane.next_ending(caller, at + 1, ticks);
             }
             due.extend(lane.head(caller).has_stored().then_some(caller));
@@ -103,11 +90,36 @@ impl Ticking {
     }
 }
 
-struct Found {
-    caller: Slot,
-    callee: Slot,
-    ticks: u8,
-    lower_weight: Option<u32>,
+/// An edge of one of this lane's callers, in which calls end.
+pub(super) struct Found {
+    pub caller: Slot,
+    pub callee: Slot,
+    pub side: Side,
+    pub lower_weight: Option<u32>,
+}
+
+/// Posts both ends of each edge. Returns what other workers are told.
+pub(super) fn post(
+    found: &[Found],
+    (store, lane): (&Store, &Lane),
+    rank: Rank,
+    mail: &mut Mail<Ending>,
+) -> SendBuffers {
+    let mut to_callees = SendBuffers::default();
+    for [_, near, now] in in_stages(found) {
+        near.inspect(|found| store.lane(found.callee).fetch_head(found.callee));
+        let Some(&Found { caller, callee, side, lower_weight }) = now else { continue };
+        let [src, dst] = [caller, callee].map(|slot| OtherEnd { slot, vertex: store.head(slot).check().vertex_ref() });
+        mail.send(lane.number(), Ending { slot: caller, other: dst, side });
+        let (Some(weight), owner) = (lower_weight, dst.vertex.place.owner()) else { continue };
+        if owner == rank {
+            let ending = Ending { slot: callee, other: src, side: Side::Callee { weight } };
+            mail.send(store.layout().lane_of(callee), ending);
+        } else {
+            to_callees.write_plain(owner, &RoutedExpiry { src: src.vertex.id, dst: dst.vertex.id, weight });
+        }
+    }
+    to_callees
 }
 
 /// A bit for each of a caller's ticks that comes as stream time goes from the start of `times` to its end.
@@ -150,6 +162,7 @@ impl Editor<'_> {
             let Some(&&Ending { slot, other, side }) = now else { continue };
             match side {
                 Side::Caller { ticks } => _ = self.edit_tie(slot, other, Edit::EndTicks(ticks)),
+                Side::WholeCaller => _ = self.edit_tie(slot, other, Edit::RemoveMade),
                 Side::Callee { weight } => {
                     if self.edit_tie(slot, other, Edit::LimitReceived(weight)).received <= weight {
                         return Err(NEVER_HAD);

@@ -9,6 +9,7 @@ mod commit;
 mod editor;
 mod expiry;
 pub mod fixtures;
+mod forget;
 mod ledger;
 #[cfg(test)]
 mod tests;

@@ -141,6 +141,7 @@ impl Model {
                 Change::Flag(id) => (id, Some(Mark::Flagged)),
                 Change::Clear(id) => (id, Some(Mark::Cleared)),
                 Change::Unflag(id) => (id, None),
+                Change::Forget(_) => unreachable!("the simulator judges forgets"),
             };
             self.graph.change(*change);
             if new != old || note.as_ref().is_some_and(|note| note.reason.is_some()) {

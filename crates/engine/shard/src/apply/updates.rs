@@ -108,7 +108,7 @@ impl Editor<'_> {
                 Change::Expire { .. } => _ = self.edit_tie(slot, other, Edit::RemoveMade),
                 Change::Flag(_) => self.set_mark(slot, Some(Mark::Flagged), note()),
                 Change::Clear(_) => self.set_mark(slot, Some(Mark::Cleared), note()),
-                Change::Unflag(_) => self.set_mark(slot, None, None),
+                Change::Unflag(_) | Change::Forget(_) => self.set_mark(slot, None, None),
                 Change::MarkIf { expected, mark, .. } if self.lane.head(slot).check().mark() == expected => {
                     met_conditions.extend(end.update.condition());
                     self.set_mark(slot, mark, note());

@@ -124,7 +124,7 @@ impl Shard {
     }
 
     /// Returns whether every worker has sent its last part.
-    fn receive_part(&self, inbox: &Inbox, endings: &mut Post<Ending>) -> Result<bool, EpochError> {
+    pub(super) fn receive_part(&self, inbox: &Inbox, endings: &mut Post<Ending>) -> Result<bool, EpochError> {
         let Self { lanes, store, .. } = self;
         if inbox.bytes(Channel::Expiries) > 0 {
             lanes.try_each(endings.appenders(), |lane, mail| expiry::receive(inbox, (lanes, lane), store, mail))?;

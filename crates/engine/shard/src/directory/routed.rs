@@ -49,7 +49,8 @@ impl RoutedUpdate {
             Change::Insert(edge) => (INSERT, edge.weight, edge.time),
             Change::Expire { .. } => (EXPIRE, 0, 0),
             Change::Flag(_) => (FLAG, 0, 0),
-            Change::Unflag(_) => (UNFLAG, 0, 0),
+            // Every worker is told of a forget with its wave, so only the loss of the mark takes this way.
+            Change::Unflag(_) | Change::Forget(_) => (UNFLAG, 0, 0),
             Change::Clear(_) => (CLEAR, 0, 0),
             Change::MarkIf { expected, mark, .. } => (MARK_IF, pack_mark(expected), pack_mark(mark)),
         };

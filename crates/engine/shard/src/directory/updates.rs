@@ -118,6 +118,6 @@ fn place(part: &mut Part, id: VertexId, change: Change, other_end: Option<Place>
         | Change::Flag(_)
         | Change::Clear(_)
         | Change::MarkIf { expected: None, mark: Some(_), .. } => Some(part.find_or_place(id, other_end)),
-        Change::Expire { .. } | Change::Unflag(_) | Change::MarkIf { .. } => part.find(id),
+        Change::Expire { .. } | Change::Unflag(_) | Change::MarkIf { .. } | Change::Forget(_) => part.find(id),
     }
 }

@@ -359,7 +359,7 @@ impl LogApplier {
     }
 
     /// Takes one wave from the backlog: its batches and its bulk chunks. Batches are applied before chunks, so only one that
-    /// removes no edge may follow a chunk.
+    /// removes no edge may follow a chunk. A batch that forgets a number ends the wave.
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         let homes = self.epoch.homes();
         let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
@@ -370,7 +370,10 @@ impl LogApplier {
             Record::Batch(batch) => chunks == 0 || !batch.updates.iter().any(is_removal),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
-        while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
+        let (forgotten, mut forgets) = (self.sequencer.forgotten().cloned(), Vec::new());
+        while forgets.is_empty()
+            && let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer))
+        {
             self.updates += logged.record.updates();
             self.sequencer.enter(&mut logged, &self.epoch.settings);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
@@ -401,14 +404,19 @@ impl LogApplier {
                     }
                     _ => address(update, updates, &homes),
                 }
-                if let (Change::Insert(call), Some(fields)) = (update, fields) {
-                    send_call_record(CallRecord::new(call, fields), homes.of(call.src), &mut self.call_records);
+                match (update, fields) {
+                    (Change::Insert(call), Some(fields)) => {
+                        send_call_record(CallRecord::new(call, fields), homes.of(call.src), &mut self.call_records);
+                    }
+                    (Change::Forget(forget), _) => forgets.push(forget),
+                    _ => {}
                 }
             };
             chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
         }
         let times = time_before..self.sequencer.stream_time();
-        Ok(Wave { purpose: Purpose::Apply, is_full_run: self.full_run.is_some(), chunks, times, plan: None })
+        let (is_full_run, forgotten) = (self.full_run.is_some(), forgotten.filter(|_| !chunks.is_empty()));
+        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, forgotten, forgets, times, plan: None })
     }
 
     /// Fails unless the record that has just been entered is an undo just if this epoch has foreseen one there.

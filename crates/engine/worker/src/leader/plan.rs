@@ -1,10 +1,11 @@
 //! What the leader tells every worker.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Position, Superstep, Time};
+use tidewater_model::{Forget, Forgotten, Position, Superstep, Time};
 use tidewater_protocol::results::{PinId, StreamTime};
 use tidewater_protocol::sources::SourceFigures;
 use tidewater_protocol::term::Amendment;
@@ -20,6 +21,10 @@ pub(crate) struct Wave {
     pub is_full_run: bool,
     /// They are dealt out to the workers in turn. Each reads its own a few at a time, so there may be any number.
     pub chunks: Vec<AdmittedChunk>,
+    /// The numbers whose late calls are left out of those.
+    pub forgotten: Option<Arc<Forgotten>>,
+    /// Those of the wave's last record. They take effect after all else.
+    pub forgets: Vec<Forget>,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,
     /// Comes with the last wave.

@@ -109,7 +109,15 @@ impl Preview {
     /// The next wave of what was gathered, or else the wave that ends the preview.
     pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Wave {
         let (homes, settings) = (self.epoch.homes(), &self.epoch.settings);
-        let wave = |purpose, chunks| Wave { purpose, is_full_run: true, chunks, times: 0..0, plan: None };
+        let wave = |purpose, chunks| Wave {
+            purpose,
+            is_full_run: true,
+            chunks,
+            forgotten: None,
+            forgets: Vec::new(),
+            times: 0..0,
+            plan: None,
+        };
         let mut chunks = Vec::new();
         if self.backlog.is_empty() {
             let is_worth_placing = self.wait.rows() >= settings.limits.placed_rows_min;

@@ -9,8 +9,8 @@ use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::LeapState;
 use tidewater_model::{
-    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
-    Window,
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Forgotten, Inserts, Position, Record, Sender, Source, SourceChange,
+    Time, Window,
 };
 use tidewater_protocol::control::LoggedUndo;
 use tidewater_protocol::log_mismatch::running_checksum;
@@ -52,12 +52,20 @@ pub(crate) struct AdmittedChunk {
     repeats: Vec<RangeInclusive<u64>>,
     /// Leaves out nothing, except in a preview.
     horizon: Horizon,
+    /// A wave brings this once for all its chunks.
+    #[serde(skip)]
+    forgotten: Option<Arc<Forgotten>>,
 }
 
 impl AdmittedChunk {
     /// Without the calls that are outside the window.
     pub(super) fn within(self, horizon: Horizon) -> Self {
         Self { horizon, ..self }
+    }
+
+    /// Without the late calls of these numbers.
+    pub(crate) fn ignoring(self, forgotten: Option<Arc<Forgotten>>) -> Self {
+        Self { forgotten, ..self }
     }
 
     /// Those of the chunk's rows that are to be applied.
@@ -67,6 +75,7 @@ impl AdmittedChunk {
             seqs.next().is_some_and(|seq| !is_among(&self.repeats, seq))
                 && row.src != row.dst
                 && self.horizon.counts(row)
+                && self.forgotten.as_ref().is_none_or(|forgotten| !forgotten.ignores(row))
         });
         rows
     }
@@ -98,6 +107,9 @@ pub struct Sequencer {
     /// The undos that are still to be reached, in order. The rows of their files use their ids, and do nothing else.
     #[serde(skip)]
     undos_ahead: Arc<[LoggedUndo]>,
+    /// From the first forget on. It is copied on write, and stored after the rest.
+    #[serde(skip)]
+    forgotten: Option<Arc<Forgotten>>,
 }
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
@@ -108,19 +120,22 @@ struct Stored(
     Option<Appendix>,
     Option<Supply>,
     Option<FileHistory>,
+    Option<Arc<Forgotten>>,
 );
 
 impl Serialize for Sequencer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (losses, appendix) = (self.sources.losses().clone(), self.sources.appendix().clone());
         let (supply, files) = (self.supply().clone(), self.sources.file_history().clone());
-        Stored(self.clone(), Some(losses), Some(appendix), Some(supply), Some(files)).serialize(serializer)
+        Stored(self.clone(), Some(losses), Some(appendix), Some(supply), Some(files), self.forgotten.clone())
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored(mut sequencer, losses, appendix, supply, files) = Stored::deserialize(deserializer)?;
+        let Stored(mut sequencer, losses, appendix, supply, files, forgotten) = Stored::deserialize(deserializer)?;
+        sequencer.forgotten = forgotten;
         let (StreamTime { time, waiting, .. }, has_appendix) = (sequencer.describe_time(), appendix.is_some());
         let sources = Arc::make_mut(&mut sequencer.sources);
         sources.restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply, files.unwrap_or_default());
@@ -135,8 +150,8 @@ impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
         // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
-        // either, for the losses, the appendix, the supply and the files' history, and are otherwise left unread.
-        bytes.extend([0; 5]);
+        // either, and for all that `Stored` has after it, and are otherwise left unread.
+        bytes.extend([0; 6]);
         take(&mut &*bytes)
     }
 
@@ -200,6 +215,11 @@ impl Sequencer {
     /// The sources of all imported files.
     pub fn known_files(&self) -> impl Iterator<Item = &Source> {
         self.sources.imports().known()
+    }
+
+    /// The numbers whose late calls are ignored, if any has ever been forgotten.
+    pub fn forgotten(&self) -> Option<&Arc<Forgotten>> {
+        self.forgotten.as_ref()
     }
 
     /// The time from which the window is counted.
@@ -326,7 +346,15 @@ impl Sequencer {
         if record.updates() > 0 {
             self.record_id = Some(RecordId { position: self.position(), checksum: self.last_checksum });
         }
-        let time_before = self.stream_time();
+        let (time_before, forgotten, mut forgets) = (self.stream_time(), self.forgotten.clone(), Vec::new());
+        let mut apply = |change, fields| {
+            match change {
+                Change::Insert(call) if forgotten.as_ref().is_some_and(|it| it.ignores(call)) => return,
+                Change::Forget(forget) => forgets.push(forget),
+                _ => {}
+            }
+            apply(change, fields);
+        };
         if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
             let is_new = self.leap_guard.is_none();
             let guard = self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before));
@@ -356,15 +384,20 @@ impl Sequencer {
             }
             self.stream_time = CrossChecked::new(judge.finish(apply).into());
         }
+        drop(forgotten);
+        if !forgets.is_empty() {
+            Arc::make_mut(self.forgotten.get_or_insert_default()).add(&forgets);
+        }
         self.expire_indexes(time_before, settings.window.map(Window::new));
         admitted.map(|(_, chunk)| chunk)
     }
 
-    /// That takes a pass over all files, so it is done once for each step of the window.
+    /// That takes a pass over all files and forgotten numbers, so it is done once for each step of the window.
     fn expire_indexes(&mut self, time_before: Time, window: Option<Window>) {
         let has_stepped = |window: &Window| self.stream_time() / window.step() > time_before / window.step();
         if let Some(expired) = window.filter(has_stepped).and_then(|it| it.latest_expired(self.stream_time())) {
             Arc::make_mut(&mut self.sources).expire_indexes(expired);
+            self.forgotten.iter_mut().for_each(|forgotten| Arc::make_mut(forgotten).expire(expired));
         }
     }
 
@@ -404,7 +437,7 @@ impl Sequencer {
         }
         self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
         let (chunk, is_before_undo) = (chunk.without_sketch(), !self.undos_ahead.is_empty());
-        Some(AdmittedChunk { chunk, position, is_before_undo, repeats, horizon: Horizon::default() })
+        Some(AdmittedChunk { chunk, position, is_before_undo, repeats, horizon: Horizon::default(), forgotten: None })
     }
 
     pub(crate) fn change_source(&mut self, change: SourceChange) {

@@ -23,7 +23,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Dating, Kind, Logged, RecentEnds, Write, Writes};
+use crate::writes::{Dating, Kind, Logged, RecentEnds, Write, Writes, date_forgets, replayed_time};
 
 /// Earlier releases' loaders send this with history, which a window that ends now must still refuse.
 #[derive(IntoParams)]
@@ -39,7 +39,7 @@ pub(super) struct TrustTimes {
 /// 200 means that the whole batch is durable. After 429, 503 or no answer, send it again: each id applies once, and
 /// `repeats` counts those that had been used. A new call within the span of an imported file gets 409, unless `imported`
 /// says what is to become of it.
-/// The role `analyst` may send flags, and only `writer` may insert or expire.
+/// The role `analyst` may send flags, and only `writer` may insert, expire or forget.
 #[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason, ImportedRule, TrustTimes),
     request_body(
         description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`, \
@@ -68,12 +68,14 @@ pub async fn updates(
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, take_old_calls));
     let runs_recent = RecentEnds::are_wanted(&cluster);
+    let replayed = replayed_time(&cluster);
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
         let mut batch = parse(&bytes, clock, &mut subscribers)?;
         if !batch.fields.is_empty() {
             clock.ensure_window()?;
         }
+        let has_forgets = date_forgets(&mut batch, clock.now, replayed)?;
         batch.imported = Some(imported);
         let intent = intent_of(&batch, token.as_deref(), is_feed)?;
         let marks = SentMarks::of(&batch, reason.as_deref())?;
@@ -81,12 +83,13 @@ pub async fn updates(
             marks.as_ref().map(|marks| now.map(|now| Box::new(marks.note(token.as_deref(), now)))).transpose()?;
         let dates = (dating.judge_batch(&batch), RecentEnds::of_batch(runs_recent, &batch));
         let write = Write::of_updates(&Record::Batch(batch), intent, sketch_key);
-        Ok::<_, Refusal>((write, marks, dates, subscribers.into_doubts()))
+        Ok::<_, Refusal>((write, (marks, has_forgets), dates, subscribers.into_doubts()))
     };
-    let (mut write, marks, (dates, recent_ends), doubts) =
+    let (mut write, (marks, has_forgets), (dates, recent_ends), doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
-    caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
+    let is_for_analysts = demand.is_only_marks() && !has_forgets && import.is_none();
+    caller.ensure_role(if is_for_analysts { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
     dates.admit(&cluster, write.intent()).await?;
     // An import's rows come in any order.

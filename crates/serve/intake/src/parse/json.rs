@@ -34,9 +34,10 @@ struct Update<'a> {
     seq: &'a RawValue,
     /// `insert` adds to the edge from `src` to `dst`, and `expire` removes it. `flag` marks `src` as known fraud, `clear` as
     /// known to be honest, and `unflag` takes either mark away. With `_if_unmarked`, `_if_flagged` or `_if_cleared` at its
-    /// end, each of those three applies only if `src` is in that state at this point of the log.
+    /// end, each of those three applies only if `src` is in that state at this point of the log. `forget` drops the mark,
+    /// the calls and the activity of `src`: all of them, or those from before `time`. It shares a batch only with marks.
     #[serde(borrow)]
-    #[schema(value_type = String, pattern = "^(insert|expire|(flag|clear|unflag)(_if_(unmarked|flagged|cleared))?)$")]
+    #[schema(value_type = String, pattern = "^(insert|expire|forget|(flag|clear|unflag)(_if_(unmarked|flagged|cleared))?)$")]
     op: Cow<'a, str>,
     /// The caller, or the subscriber to mark: an id, or a string with a phone number such as `"07400 123456"`.
     #[schema(value_type = u64)]

@@ -17,7 +17,9 @@ use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Time, Update, VertexId};
+use tidewater_model::{
+    BATCH_UPDATES_MAX, Batch, Change, Edge, Forget, InvalidSource, Mark, Source, Time, Update, VertexId,
+};
 use tidewater_records::NumberFlaw;
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
@@ -75,7 +77,7 @@ pub enum Fault {
     #[error("`{field}` is {found}, which is not {}", flaw.cause())]
     Subscriber { field: &'static str, found: String, flaw: NumberFlaw },
     #[error(
-        "`op` is {0}, but must be insert, expire, flag, clear or unflag; the last three may end in _if_unmarked, _if_flagged or _if_cleared"
+        "`op` is {0}, but must be insert, expire, forget, flag, clear or unflag; the last three may end in _if_unmarked, _if_flagged or _if_cleared"
     )]
     Op(String),
     #[error("`{0}` does not apply to this op, so leave it out")]
@@ -130,7 +132,9 @@ impl Fields<'_> {
             b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
             b"" => Err(Fault::Missing("op")),
             op => {
-                let mark = mark(op, src).ok_or_else(|| Fault::Op(quoted(op)))?;
+                let forget = || Change::Forget(time.map_or(Forget::all(src), |time| Forget::before(src, time)));
+                let mark = if op == b"forget" { Some(forget()) } else { mark(op, src) };
+                let mark = mark.ok_or_else(|| Fault::Op(quoted(op)))?;
                 absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(mark))
             }
         }

@@ -24,6 +24,8 @@ fn change() -> impl Strategy<Value = Change> {
         id().prop_map(Change::Flag),
         id().prop_map(Change::Clear),
         id().prop_map(Change::Unflag),
+        id().prop_map(|id| Change::Forget(tidewater_model::Forget::all(id))),
+        (id(), any::<Time>()).prop_map(|(id, time)| Change::Forget(tidewater_model::Forget::before(id, time))),
         id().prop_map(|id| Change::Unflag(id).only_if(Some(Mark::Cleared))),
     ]
 }
@@ -49,6 +51,7 @@ fn bodies(rows: &[Row]) -> [(Parser, Vec<u8>); 3] {
             Change::Flag(src) => ("flag", src, None, None, Some(5)),
             Change::Unflag(src) => ("unflag", src, None, None, None),
             Change::MarkIf { id, .. } => ("unflag_if_cleared", id, None, None, None),
+            Change::Forget(it) => ("forget", it.id, None, None, it.keeps_later.then_some(it.before)),
         };
         let text = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
         let rest = [dst, weight.map(u64::from), time.map(u64::from)].map(text).join(",");
@@ -118,7 +121,7 @@ fn a_refusal_names_the_row_and_the_remedy() {
     for (row, remedy) in [
         ("a,2,flag_if_known,1,,,", "may end in _if_unmarked"),
         ("a,2,insert_if_flagged,1,2,1,0", "the last three"),
-        ("a,2,merge,1,2,1,0", "insert, expire, flag, clear or unflag"),
+        ("a,2,merge,1,2,1,0", "insert, expire, forget, flag, clear or unflag"),
         ("a,2,insert,1,,1,0", "`dst` is missing"),
         ("a,2,insert,-1,2,1,0", "from 0 to 2^64-1"),
         ("a,2,insert,18446744073709551616,2,1,0", "from 0 to"),

@@ -64,6 +64,7 @@ pub enum Action<'a> {
     Flag(MarkLine<'a>),
     Clear(MarkLine<'a>),
     Unflag(MarkLine<'a>),
+    Forget(MarkLine<'a>),
     Skipped(MarkLine<'a>),
     Applied { request: &'a str, position: Position, marks: usize },
     Withdrawn { request: &'a str },

@@ -1,4 +1,4 @@
-//! What became of the flags, clears and unflags that the audit log shows as sent.
+//! What became of the flags, clears, unflags and forgets that the audit log shows as sent.
 //!
 //! A mark's line is written before its batch is logged, and only the workers know later whether its id was new and
 //! its condition held. So the outcome follows in lines of its own, and no write waits for them.
@@ -117,6 +117,7 @@ impl SentMarks {
             match mark.change {
                 Change::Flag(_) | Change::MarkIf { mark: Some(Mark::Flagged), .. } => Action::Flag(line),
                 Change::Clear(_) | Change::MarkIf { mark: Some(Mark::Cleared), .. } => Action::Clear(line),
+                Change::Forget(_) => Action::Forget(line),
                 _ => Action::Unflag(line),
             }
         });
@@ -132,6 +133,10 @@ impl SentMarks {
             row: mark.index + 1,
             only_if: match mark.change {
                 Change::MarkIf { expected, .. } => Some(Mark::state_name(expected)),
+                _ => None,
+            },
+            before: match mark.change {
+                Change::Forget(forget) => forget.keeps_later.then_some(forget.before),
                 _ => None,
             },
             reason: None,
@@ -180,6 +185,8 @@ pub struct MarkLine<'a> {
     row: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     only_if: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    before: Option<Time>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
 }
