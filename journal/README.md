@@ -233,7 +233,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 
 | Entry | What it is about | Status |
 |---|---|---|
-| [the-drill](the-drill.md) | The drill on real machines | |
+| [the-drill](the-drill.md) | The whole drill on real machines, why it failed, and power cuts on five | |
 | [a-tenth-of-the-drill](a-tenth-of-the-drill.md) | 40M subscribers in two replicas, fault by fault | |
 | [drill](drill.md) | An hour through failures of every role: its commands, its rehearsals, and where the stalls went | |
 | [many-machines](many-machines.md) | Placement against hash on hundreds of machines | |
