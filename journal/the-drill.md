@@ -40,11 +40,11 @@ The graph had 463M vertices and 3.49 billion edges. Its import took 1,495 s unti
 |--:|---|---|
 | 36 | A store loses power | Hidden |
 | 312 | A worker of replica 0 is cut off for a minute | Hidden at first. A spare refilled it in 219 s, although the worker was back after 60. The replica then **hardly gained on the stream** |
-| 580 | A worker of replica 1 is destroyed | Replica 0 was still 200 s behind, so **results were up to 163 s late.** They never came within 20 s again |
+| 580 | A worker of replica 1 is destroyed | Replica 0 was still 200 s behind, so **results were up to 163 s late.** No later minute was better than 26 s |
 | 856 | A filer is frozen | Checkpoints failed for a while |
 | 1,135 | Replica 1's zone loses power | The replica began a reload. The log went on |
 | 1,200 | The surge, for 600 s | Replica 0 applied about 270,000 updates a second from here on. The rest were refused, and their senders fell ever further behind |
-| 1,411 | A worker of replica 1 is cut off | **Its reload began again,** after 270 s. The next took 206 s, and then about 13 minutes to replay the log and compute |
+| 1,411 | A worker of replica 1 is cut off | **Its reload began again,** after 270 s. The next took 206 s, and then about ten minutes to replay the log and compute |
 | 1,682 to 2,513 | A store, a gateway, a coordinator, and a worker of replica 1 | Nothing that showed beside the backlog. That worker went on when it was back |
 | 2,787 | A worker of replica 1 loses power | The replica had no base yet, so **it began its third reload** |
 | 3,115 | | **All five coordinators' disks were full,** at 24 GB. No write was taken again. Reads went on |
