@@ -39,11 +39,23 @@ Holding the log's trim was the simplest way to keep the records, and lost: the c
 
 A point is given up in three steps. It is closed, a record that counts as a change of files is logged as a fence, and a superstep passes that. A lease was simpler, but a frozen gateway could then have logged an undo that nothing can carry out.
 
+## How long it takes
+
+`simulate` made a graph and a wrong file of a twentieth of its size. `imports undo` came five seconds after that file, and reports the time until results lack it. This was the dev build with two workers, on eight cores that other builds may have shared. Nothing else was written, so there was little to replay.
+
+| Subscribers | Rows undone | Each undo |
+|---|---|---|
+| 100,000 | 38,279 | 0.7, 0.8 and 0.6 s |
+| 4 million | 1,509,019 | 29.5 and 11.0 s |
+
+At the smaller size the edges were then as before the file, and `verify` agreed. Neither was checked at the larger size, and we did not find out why its first undo was slower. A long replay, and the cost of copying the log under a heavy stream, have not been measured.
+
 ## What failed
 
 - Points first expired by the wall clock. The simulator left a coordinator's clock a year behind, and they never went. Their time is now counted as the log's is.
 - A backup that was taken while the workers were frozen failed on a collected chunk. Without workers, a missing object looks like an outage, so the copy is now tried in either case.
 - The first rule for merging points chose the one whose neighbours were nearest in time. A merge moves a point's time, so the oldest took every later one and never went. The rule now looks at the time that a point was made with.
+- An importer whose file was undone meanwhile took it for a new one, and sent it again. It now stops.
 - The first rule for alerts closed every one that had opened under the file and no longer matched. That would have withdrawn true alerts whose numbers had merely dipped. Only those that matched until the undo are closed.
 
 ## Limits
