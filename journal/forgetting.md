@@ -34,6 +34,15 @@ A time in the future is refused, or any writer could hide a number's live calls.
 
 The reference keeps activities without caps until they are read. A forget drops by a call's start, and the cap on recent calls by its end, so there the reference must apply the caps first.
 
+## What it costs
+
+These are the whole command, until results show it, with four workers on one busy machine, an idle cluster without a window, and a build that is not fully optimised. `verify` found both graphs exact afterwards. Four million subscribers were not tried.
+
+| Subscribers | One number, three times | 10,000 numbers, once |
+|---|--:|--:|
+| 100,000 | 46 to 57 ms | 0.41 s |
+| 1,000,000 | 35 to 40 ms | 0.43 s |
+
 ## What is not built
 
 `--erase` was to rewrite snapshots and cases too, and to say when the log and the checkpoints would have lost the number. A case names numbers in its members' reasons, other callers' activities name them too, and an import's undo keeps old checkpoints.
