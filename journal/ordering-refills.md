@@ -56,7 +56,8 @@ These were checked in scenes on a made-up clock, and not yet at that size.
 | A recovery began again for a loss, with three workers of four | With nobody serving it waited a tenth of the reload, 38 s. It now waits as long as the three would be slower, 98 s. No spare was free in that run |
 | In a scene, a recovery whose workers had given up still waited 28 to 75 s for the silent one, beside a spare | It begins at once |
 
-A recovery still begins again for a loss. Keeping the survivors' loaded shares would gain no time, since the stand-in must load its own, and all compute side by side.
+In the whole drill a recovery of 212 s began again for a link that was down for 60 s, since peers gave a silent worker up after 12. They and the coordinator now wait half as long as the recovery has taken, and then it goes on where it was.
+A recovery still begins again for a worker that has lost its memory. Keeping the survivors' loaded shares would gain no time, since the stand-in must load its own, and all compute side by side.
 
 ### Calling a worker back
 

@@ -44,8 +44,8 @@ pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
 use self::messages::{Message, edit_each};
 use self::routes::{RelayChoice, Routes};
 use crate::limits::exchange::{
-    BULK_INSTALMENTS, EXCHANGES_WITHOUT_SHORTCUT, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX,
-    SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
+    BULK_INSTALMENTS, EXCHANGES_WITHOUT_SHORTCUT, PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX,
+    RECOVERY_PATIENCE_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
 };
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.
@@ -93,6 +93,8 @@ pub struct Peers {
     bytes_sent: [u64; Traffic::ALL.len()],
     waited: Duration,
     sending: Duration,
+    /// Since when it has worked on a recovery, all of which would be lost with the epoch.
+    recovering_since: Option<Duration>,
     memory: MemoryGuard,
     lanes: Lanes,
 }
@@ -115,6 +117,7 @@ impl Peers {
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
             sending: Duration::ZERO,
+            recovering_since: None,
             memory: MemoryGuard::new(&host.runtime, None),
             lanes: host.runtime.lanes(),
         }
@@ -200,6 +203,11 @@ impl Peers {
     /// Counts what a worker that leaves has sent as this one's, so that the total does not fall.
     pub fn adopt_bytes_sent(&mut self, bytes: [u64; Traffic::ALL.len()]) {
         self.bytes_sent.iter_mut().zip(bytes).for_each(|(own, bytes)| *own += bytes);
+    }
+
+    /// Notes that a recovery begins, or has ended. During one, a silent peer is waited for half as long as that has taken.
+    pub fn note_recovering(&mut self, is_recovering: bool) {
+        self.recovering_since = is_recovering.then(|| self.host.runtime.now());
     }
 
     /// Counts from nothing, since another worker has adopted what this one has sent.
@@ -411,6 +419,11 @@ impl Peers {
     /// is waited for however long it takes.
     async fn find_fault(&self, senders: &[Rank]) -> EpochError {
         let (mut unanswered, mut in_transit, mut losses) = (0, 0, Vec::new());
+        let mut answered_at = self.host.runtime.now();
+        let is_worth_waiting = |answered_at: Duration| {
+            let patience = self.recovering_since.map_or(Duration::ZERO, |since| (answered_at - since) / 2);
+            self.host.runtime.now() < answered_at + patience.min(RECOVERY_PATIENCE_MAX)
+        };
         loop {
             self.host.runtime.sleep(PROBE_PAUSE).await;
             let others = senders.iter().copied().filter(|&sender| sender != self.rank);
@@ -426,10 +439,12 @@ impl Peers {
             }
             match self.probe(peer).await {
                 Some(sent) => {
+                    answered_at = self.host.runtime.now();
                     (unanswered, in_transit) =
                         (0, in_transit + usize::from(sent.epoch == self.hop.epoch && sent >= self.hop))
                 }
                 None if unanswered < UNANSWERED_PROBES_MAX => unanswered += 1,
+                None if is_worth_waiting(answered_at) => {}
                 None if self.is_cut_off(peer).await => return EpochError::CutOff,
                 None => return EpochError::Silent(peer),
             }
@@ -579,5 +594,23 @@ mod tests {
             _ => Ok(()),
         });
         assert!(matches!(outcome, Err(EpochError::Silent(1))));
+    }
+
+    #[test]
+    fn a_long_recovery_is_not_given_up_for_a_short_silence() {
+        for (is_recovering, seconds) in [(true, 100..103), (false, 4..15)] {
+            let outcome = in_memory(2, Settings::default(), async move |mut peers| {
+                if peers.rank() > 0 {
+                    return Ok(0);
+                }
+                let runtime = Arc::clone(&peers.host().runtime);
+                peers.note_recovering(is_recovering);
+                runtime.sleep(Duration::from_secs(200)).await;
+                let began = runtime.now();
+                assert!(matches!(peers.exchange(Outbox::default()).await, Err(EpochError::Silent(1))));
+                Ok((runtime.now() - began).as_secs())
+            });
+            assert!(seconds.contains(&outcome.unwrap()[0]));
+        }
     }
 }

@@ -16,6 +16,8 @@ pub(crate) mod exchange {
     pub(crate) const PROBE_LIMIT: Duration = Duration::from_secs(1);
     /// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
     pub(crate) const UNANSWERED_PROBES_MAX: usize = 8;
+    /// The longest that a recovery waits for one besides.
+    pub(crate) const RECOVERY_PATIENCE_MAX: Duration = Duration::from_secs(300);
     /// A large frame on a slow link may take long, but not for ever.
     pub(crate) const PROBES_IN_TRANSIT_MAX: usize = 240;
     /// How often one frame is asked for again.

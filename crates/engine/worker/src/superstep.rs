@@ -100,6 +100,7 @@ impl<'a> Driver<'a> {
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
         let reporter = Reporter::start(peers);
         let is_joining = peers.epoch().term.number > 0;
+        peers.note_recovering(!is_joining);
         let mut repair = peers.epoch().term.is_repair().then(|| (Arc::clone(peers.epoch()), control.clone()));
         let Recovered { mut core, leader, fallback } = match is_joining {
             true => Recovered { core: worker.cores.empty(peers), leader: None, fallback: None },

@@ -549,7 +549,11 @@ impl Membership {
     fn should_wait(&self, pool: &WorkerPool, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
         let (detector, current) = (pool.detector(), roster.members());
         let is_any_silent = current.iter().any(|member| detector.is_silent(&member.name, now));
-        let patience = if is_any_silent { patience::with_silent(pool, roster, chosen.len()) } else { Duration::ZERO };
+        let taken = self.waiting_since.saturating_sub(self.progress.claimed_at);
+        let patience = match is_any_silent {
+            true => patience::with_silent(pool, roster, chosen.len()).max(patience::in_recovery(pool, roster, taken)),
+            false => Duration::ZERO,
+        };
         if chosen.is_empty() || now - self.waiting_since < patience {
             return true;
         }

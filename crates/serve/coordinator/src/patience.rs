@@ -29,6 +29,12 @@ pub(crate) fn with_silent(pool: &WorkerPool, roster: &Roster, workers: usize) ->
     wait.min(WAIT_MAX)
 }
 
+/// The same for a recovery that has `taken` so long, all of which a new one would do again. Its workers wait as long.
+pub(crate) fn in_recovery(pool: &WorkerPool, roster: &Roster, taken: Duration) -> Duration {
+    let is_at_stake = !roster.has_recovered() && !roster.has_lost_graph();
+    if is_at_stake { WAIT_MAX.min(taken.min(pool.reload_time(roster.members().len())) / 2) } else { Duration::ZERO }
+}
+
 /// How long after one of so many members has come back from a silence the next may still be expected.
 pub(crate) fn between_returns(pool: &WorkerPool, members: usize) -> Duration {
     RETURN_SPREAD.min(pool.reload_time(members) / 10)

@@ -214,6 +214,10 @@ impl<'a> Roster<'a> {
         self.state.replica_numbers().any(|other| other != self.pool.replica() && serves(other))
     }
 
+    pub(crate) fn has_recovered(&self) -> bool {
+        self.state.replica(self.pool.replica()).has_recovered()
+    }
+
     /// Whether a member has given the epoch up without keeping its graph, so that no silent one's return would save it.
     pub(crate) fn has_lost_graph(&self) -> bool {
         let is_holding_on = |name: &str| self.pool.detector().latest(name).is_some_and(|it| it.term.can_refill);

@@ -86,6 +86,7 @@ impl Driver<'_> {
     /// Notes that every worker has staged the superstep that this one has, so that it will never be undone.
     pub(super) fn settle(&mut self) {
         let Some(staged) = self.staged.take() else { return };
+        self.peers.note_recovering(false);
         self.core.settle(self.peers);
         self.tails.settle(self.peers);
         self.settled = Some(staged);

@@ -249,6 +249,17 @@ fn a_recovery_that_has_given_up_for_a_loss_begins_again_at_once_if_a_spare_stand
 }
 
 #[test]
+fn a_long_recovery_waits_for_a_silent_worker_half_as_long_as_it_has_taken_though_a_spare_stands_by() {
+    for replicas in [1, 2] {
+        let mut refilling = recovering(replicas, "S");
+        assert!(refilling.run(200.0).is_empty());
+        refilling.silence("b");
+        assert!(refilling.run(100.0).is_empty());
+        assert_eq!(refilling.run(10.0), ["b is silent"]);
+    }
+}
+
+#[test]
 fn with_nobody_serving_a_recovery_waits_for_a_lost_worker_as_long_as_it_would_be_slower_without_it() {
     for (is_back, claimed) in [(true, "abcd"), (false, "acd")] {
         let mut refilling = recovering(1, "");
