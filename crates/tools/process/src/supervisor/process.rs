@@ -37,8 +37,10 @@ impl OwnBinary {
 /// Runs this process's command again in its place, so that it needs no supervisor for that. It returns only if that fails.
 pub fn start_again(reason: impl std::fmt::Display) -> anyhow::Error {
     tracing::warn!("starting again: {reason}");
-    let failure = std::env::current_exe().map(|own| Command::new(own).args(std::env::args_os().skip(1)).exec());
-    anyhow::anyhow!("{reason}, and it cannot start itself again: {}", failure.unwrap_or_else(|error| error))
+    // An upgrade may have replaced its file.
+    let own = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    let failure = Command::new(own).args(std::env::args_os().skip(1)).exec();
+    anyhow::anyhow!("{reason}, and it cannot start itself again: {failure}")
 }
 
 /// Starts listening for SIGINT and SIGTERM. The future completes at the first.
