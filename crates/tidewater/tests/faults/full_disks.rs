@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 
 use crate::BINARY;
 use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get, on_five_seats};
+use crate::overload::{calls_at, send_calls};
 use crate::site::{copy_folder, in_namespaces, shell};
 
 const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
@@ -191,6 +192,33 @@ fn an_idle_gateway_knows_when_the_logs_disk_is_full() {
         await_well(false);
         disk.free();
         await_well(true);
+    });
+}
+
+#[test]
+fn in_a_stall_writes_are_taken_until_the_logs_disks_are_down_to_their_margin_and_none_is_lost() {
+    in_namespaces(|| {
+        let options = on_five_seats(&["--workers=1"]);
+        let mut cluster = Cluster::start(BINARY, &options);
+        let folders = Vec::from_iter(cluster.coordinators().iter().map(|it| cluster.dir().join("data").join(&it.name)));
+        cluster.supervisor().stop();
+        let disks = Vec::from_iter(folders.iter().map(|folder| SmallDisk::under(folder)));
+        cluster.resume(&options);
+        let url = &cluster.gateways()[0];
+        calls_at(url, wait_for("a first write", || send_calls(url, 0..1).ok()));
+
+        let worker = cluster.node("worker-0");
+        worker.freeze();
+        // The margin is an eighth of a disk.
+        disks.iter().for_each(|disk| disk.leave(26 << 20));
+        let batch = |number: u64| send_calls(url, 1 + 5000 * number..1 + 5000 * (number + 1));
+        let (taken, refusal) = (0..2000).find_map(|number| Some((number, batch(number).err()?))).unwrap();
+        assert!(taken > 0 && refusal.0 == 503, "after {taken} batches: {refusal:?}");
+
+        worker.thaw();
+        disks.iter().for_each(SmallDisk::free);
+        let position = wait_for("writes to be taken again", || batch(taken).ok());
+        assert_eq!(calls_at(url, position), 1 + 5000 * (taken + 1));
     });
 }
 

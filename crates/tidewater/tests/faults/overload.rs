@@ -1,12 +1,14 @@
 //! More comes in than the cluster can take.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use tidewater_checker::Plan;
 use tidewater_client::{Client, Wanted};
 use tidewater_harness::{Cluster, Node, PATIENCE, wait_for};
+use tidewater_model::hash::mix;
 use tidewater_model::{Batch, Change, Edge, Source};
 
 use crate::BINARY;
@@ -29,6 +31,53 @@ fn writes_are_taken_through_a_stall_that_outlasts_what_supersteps_may_lag() {
     fixture.carry_on("thawing every worker");
     assert_eq!(fixture.progress().throttled, 0);
     fixture.assert_promises_held();
+}
+
+/// So many calls, or the answer's status, `Retry-After` and detail if they are not taken.
+pub fn send_calls(url: &str, seqs: Range<u64>) -> Result<u64, (u16, Option<u64>, String)> {
+    let rows = seqs.map(|seq| format!("switch,{seq},insert,{},{},,\n", 1 + mix(seq) % 300, 301 + mix(!seq) % 300));
+    let csv = format!("source,seq,op,src,dst,weight,time\n{}", String::from_iter(rows));
+    let sending = || agent().post(format!("{url}/v1/updates")).content_type("text/csv").send(&csv).ok();
+    let mut response = wait_for("an answer", sending);
+    let body: serde_json::Value = serde_json::from_reader(response.body_mut().as_reader()).unwrap();
+    let retry_after = response.headers().get("retry-after").map(|it| it.to_str().unwrap().parse().unwrap());
+    body["position"].as_u64().ok_or_else(|| (response.status().as_u16(), retry_after, body["detail"].to_string()))
+}
+
+/// How many calls the graph has, once it shows this position.
+pub fn calls_at(url: &str, position: u64) -> u64 {
+    let exporting = || agent().get(format!("{url}/v1/export/edges?min_cutoff={position}")).call().ok();
+    let csv = wait_for("an export", || exporting().filter(|it| it.status() == 200)?.body_mut().read_to_string().ok());
+    csv.lines().skip(1).map(|row| row.split(',').nth(2).unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn writes_get_429_while_supersteps_lag_and_are_taken_when_it_says() {
+    let (_turn, settings) = (CoreShare::take(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&settings, "[coordinator]\nfailure_timeout = '1h'").unwrap();
+    let config = format!("--config={}", settings.path().display());
+    let cluster = Cluster::start(BINARY, &on_five_seats(&["--workers=2", &config]));
+    let (url, mut sent) = (&cluster.gateways()[0], 1);
+    calls_at(url, wait_for("a first write", || send_calls(url, 0..1).ok()));
+    let mut send = |count| send_calls(url, sent..sent + count).inspect(|_| sent += count);
+
+    // The workers never run at the same time, so each superstep takes several turns. This is the harm's shape, not a wait.
+    let mut workers = ["worker-0", "worker-1"].map(|name| cluster.node(name));
+    let (status, retry_after, detail) = wait_for("a refusal", || {
+        let trickle = (0..40).try_for_each(|_| {
+            workers.reverse();
+            workers[0].freeze();
+            workers[1].thaw();
+            std::thread::sleep(Duration::from_millis(300));
+            send(1).map(drop)
+        });
+        trickle.and_then(|()| (0..100).try_for_each(|_| send(5).map(drop))).err()
+    });
+    assert!(status == 429 && detail.contains("this write allows 30 s"), "{status}: {detail}");
+    workers[0].thaw();
+    std::thread::sleep(Duration::from_secs(retry_after.unwrap()));
+    let position = send(5).unwrap();
+    assert_eq!(calls_at(url, position), sent);
 }
 
 #[test]
