@@ -78,6 +78,10 @@ In the whole drill a refilled replica, 200 s behind, applied 150,000 updates a s
 
 So a replica now places nothing, for up to 15 minutes, while its read-ahead is full as a superstep begins, or while it is out of step and short of the newest listed cutoff. A resize goes on. One that is out of step also leaps by up to eight waves at a time, and by no more than one for each worker, which bounds what a worker must be able to undo. Its checkpoints go on, since without them its tails would outgrow their bound. Neither change has been measured at that size.
 
+### A replica that never arrives
+
+In the whole drill a replica recovered for 2,000 s. It was at work, so it kept its checkpoint and the log after it, and all five coordinators' disks filled. While the log is filling, a replica that is out of step, and has saved nothing as new as another's oldest checkpoint, is now given up like one that stays down. The wait doubles each time, or a recovery that needs longer than the disks allow would never end.
+
 ## What it still costs
 
 - Every worker of the replica saves a new base after a repair, since the barriers of a checkpoint are numbered in a row and a repair skips numbers. With a loss every five minutes, that is a base every ten for each of two replicas, where [a calm one](small-store.md) has one every twenty or so.

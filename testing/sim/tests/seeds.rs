@@ -838,3 +838,8 @@ fn a_worker_that_wakes_before_its_stand_in_is_ready_goes_on_with_its_share() {
     let reached = ["workers that came back with their shares", "workers that came back too late"];
     passes(Scenario::ReturnDuringRefill, 40, &reached);
 }
+
+#[test]
+fn a_replica_that_gets_nowhere_does_not_fill_the_coordinators_disks() {
+    passes(Scenario::StuckReplica, 4, &[]);
+}

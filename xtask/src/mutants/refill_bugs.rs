@@ -136,4 +136,11 @@ pub const REFILL_BUGS: &[Bug] = &[
         find: "kept.rank == rank && kept.has(stable)",
         replace: "kept.rank == rank",
     },
+    Bug {
+        name: "A replica that is at work keeps the log however full its disks are",
+        caught_in: "stuck-replica",
+        file: "crates/serve/coordinator/src/garbage_collector.rs",
+        find: "if !is_down && !is_in_the_way {",
+        replace: "if !is_down && (!is_in_the_way || is_filling) {",
+    },
 ];

@@ -26,8 +26,10 @@ pub(crate) struct GarbageCollector<'a> {
     anchors: &'a AnchorWatch,
     /// The revision of the log's retention at the last run, and when that was.
     counted: Option<(u64, Duration)>,
-    /// The epochs that have stopped and have no successor, and since when.
+    /// The epochs that have stopped and have no successor, or that hold back a log which is filling, and since when.
     down: BTreeMap<u64, Duration>,
+    /// For each replica, how often it has been given up at work since it was last in step.
+    false_starts: BTreeMap<usize, u32>,
     /// Each hold's last renewal, and when that was first seen.
     renewals: BTreeMap<Position, Duration>,
     chunks: ChunkCollector,
@@ -49,6 +51,7 @@ impl<'a> GarbageCollector<'a> {
             anchors,
             counted: None,
             down: BTreeMap::new(),
+            false_starts: BTreeMap::new(),
             renewals: BTreeMap::new(),
             chunks: ChunkCollector::default(),
             points: PointKeeper::default(),
@@ -100,7 +103,7 @@ impl<'a> GarbageCollector<'a> {
         if let Some(trim_after) = settings.trim_after {
             is_filling = self.host.updates.is_filling().await;
             let margin = if is_filling { self.hurry(&state, trim_after).await } else { trim_after };
-            self.release_replicas(&state, has_stopped, margin).await?;
+            self.release_replicas(&state, has_stopped, is_filling, margin).await?;
             self.trim_updates(&state, margin).await?;
         }
         let must_give_way = std::mem::take(&mut self.is_copy_behind) && is_filling;
@@ -162,21 +165,36 @@ impl<'a> GarbageCollector<'a> {
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
 
-    /// Stops keeping the log for each replica that has been down for longer than the log is to be kept.
+    /// Stops keeping the log for each replica that has been down for longer than the log is to be kept. While the log
+    /// is filling, the same goes for one that is at work, but has saved nothing as new as another's oldest checkpoint.
     async fn release_replicas(
         &mut self,
         state: &ControlState,
         has_stopped: &[bool],
+        is_filling: bool,
         margin: Duration,
     ) -> Result<(), CoordinatorError> {
         let now = self.host.runtime.now();
         let before = std::mem::take(&mut self.down);
-        for epoch in state.epochs().filter(|epoch| has_stopped.get(epoch.replica) == Some(&true)) {
+        self.false_starts.retain(|&replica, _| !state.is_in_step(replica));
+        let in_step = state.replica_numbers().filter(|&replica| state.is_in_step(replica));
+        let point = in_step.filter_map(|replica| state.replica(replica).trim_point()).max();
+        for epoch in state.epochs() {
+            let is_down = has_stopped.get(epoch.replica) == Some(&true);
+            let is_in_the_way =
+                is_filling && !state.is_in_step(epoch.replica) && state.replica(epoch.replica).saved_cutoff() < point;
+            if !is_down && !is_in_the_way {
+                continue;
+            }
             let since = before.get(&epoch.number).copied().unwrap_or(now);
             self.down.insert(epoch.number, since);
-            let is_due = now - since >= margin.max(DOWNTIME_MIN) && state.may_release(epoch.replica);
+            // Each new start has twice as long, so that a recovery which needs more than the disks allow still ends.
+            let false_starts = self.false_starts.get(&epoch.replica).copied().filter(|_| !is_down).unwrap_or(0);
+            let patience = margin.max(DOWNTIME_MIN.saturating_mul(2_u32.saturating_pow(false_starts)));
+            let is_due = now - since >= patience && state.may_release(epoch.replica);
             if is_due && can_recover(self.control, state, |lender| state.is_in_step(lender)).await {
-                tracing::info!(epoch.replica, "no longer keeping the log for a replica that stays down");
+                tracing::info!(epoch.replica, "no longer keeping the log for a replica that stays down or behind");
+                *self.false_starts.entry(epoch.replica).or_default() += u32::from(!is_down);
                 self.control.propose(&ControlRecord::Release { epoch: epoch.number }).await?;
             }
         }

@@ -213,7 +213,8 @@ fn in_a_stall_writes_are_taken_until_the_logs_disks_are_down_to_their_margin_and
         disks.iter().for_each(|disk| disk.leave(26 << 20));
         let batch = |number: u64| send_calls(url, 1 + 5000 * number..1 + 5000 * (number + 1));
         let (taken, refusal) = (0..2000).find_map(|number| Some((number, batch(number).err()?))).unwrap();
-        assert!(taken > 0 && refusal.0 == 503, "after {taken} batches: {refusal:?}");
+        assert!(taken > 0 && refusal.0 == 503 && refusal.2.contains("no room"), "after {taken} batches: {refusal:?}");
+        disks.iter().for_each(|disk| fs::write(disk.0.join("proof of room"), vec![1; 16 << 20]).unwrap());
 
         worker.thaw();
         disks.iter().for_each(SmallDisk::free);

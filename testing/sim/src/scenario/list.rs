@@ -328,6 +328,8 @@ pub enum Scenario {
     LossesInAnOutage,
     /// A worker that wakes before its stand-in is ready goes on, and one that is called back at any moment does no harm
     ReturnDuringRefill,
+    /// A replica that is at work and gets nowhere does not keep the log until the coordinators' disks are full
+    StuckReplica,
     /// A storm in which files are imported, undone and imported again
     StormUndos = 200,
     /// Files are undone after the log has been trimmed past them, and every worker is lost during the replay

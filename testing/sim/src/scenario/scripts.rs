@@ -124,6 +124,7 @@ impl Scenario {
             Self::MendedBeyondCutoff => mended_logs::beyond_cutoff(load).boxed_local(),
             Self::FullSeats => full_disks::full_seats(load).boxed_local(),
             Self::SparedSeats => full_disks::spared_seats(load).boxed_local(),
+            Self::StuckReplica => full_disks::stuck_replica(load).boxed_local(),
             Self::LostBases => full_disks::lost_bases(load).boxed_local(),
             Self::DeposedLeader => deposed_leader::run(load).boxed_local(),
             Self::FullStore => small_disks::full_store(load).boxed_local(),

@@ -50,6 +50,7 @@ impl Scenario {
             Self::FullSeats | Self::SparedSeats | Self::LostBases => {
                 return full_disks::setup(rng);
             }
+            Self::StuckReplica => return Setup { replicas: 2, ..full_disks::setup(rng) },
             Self::FullStore | Self::FullLogs | Self::FullWorkers => return small_disks::setup(rng),
             Self::LossesDuringFullRuns => return refills::setup_for_full_runs(rng),
             Self::LossesInAnOutage => return refills::setup_for_an_outage(rng),
@@ -270,6 +271,6 @@ impl Scenario {
     /// Whether it is about the real log, and so never runs on the model.
     pub fn needs_seats(self) -> bool {
         use Scenario::*;
-        [OldSeat, EmptySeat, TwoOldSeats, EmptiedSeats, NoQuorum, FullSeats, SparedSeats].contains(&self)
+        [OldSeat, EmptySeat, TwoOldSeats, EmptiedSeats, NoQuorum, FullSeats, SparedSeats, StuckReplica].contains(&self)
     }
 }

@@ -187,3 +187,13 @@ fn control_bytes_after(cluster: &Cluster, position: u64) -> u64 {
 fn stored_keys(cluster: &Cluster) -> BTreeSet<String> {
     cluster.world.store.objects.lock().keys().filter(|key| key.starts_with(CHECKPOINTS)).cloned().collect()
 }
+
+/// One replica's workers are heard, and compute nothing, as in a recovery that takes too long. A disk's worth is written.
+pub(crate) async fn stuck_replica(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    begin(load).await?;
+    let writing = write_bytes(cluster, DISK_BYTES);
+    let is_taken = Fault::Stall(cluster.workers_of(1)).during(cluster, writing).await?;
+    require!("progress", is_taken, "writes are refused for good, with {:?} trimmed", cluster.world.updates.last_trim());
+    recovery(load).await
+}
