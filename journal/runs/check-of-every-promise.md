@@ -45,7 +45,7 @@ Seed 4 was started twice, since the audit at first could not make its bucket. No
 | 28, 64, 66 | While any earlier program was switched off, a rule on another program's column got 409, and its feed ended at every start. So one failed program silenced the others' alerts | Mended |
 | 255 | After every voter had gone back to an old disk, a restarted gateway listed the old rules with a 200. Stored ones were missing, and dropped ones were back | Mended |
 | 257 | An undo during the import of that file exited 0, but the importer put every row back, and reported twice as many | Mended |
-| 29, 237 | A coordinator that leads the logs and is cut off from the workers alone keeps its lead, and no follower relays. Supersteps stood still for all 160 s of such a cut, while writes were taken. A set scene shows it on `2ab75584` too, where restarting that coordinator ends the stall | **Open** |
+| 29, 35, 237 | A coordinator that leads the logs and is cut off from the workers alone keeps its lead, and no follower relays. Supersteps stood still for all 160 s of such a cut, while writes were taken. A set scene shows it on `2ab75584` too, where restarting that coordinator ends the stall | **Open** |
 
 ## The promises, by group
 
@@ -57,7 +57,7 @@ Seed 4 was started twice, since the audit at first could not make its bucket. No
 | Exact results | 10 to 15, 65, 99 to 103, 111 to 115, 119, 131, 138 to 141, 197, 198, 249 | Ten programs, marks and SQL were recomputed. `verify` ran during the faults | Held |
 | Ownership | 17, 18, 157 | Each superstep has one map of owners, with every vertex once. The cut is below that by hash | Held |
 | Reads | 19 to 24, 75, 92, 218, 250, 251 | Reads and screenings with each kind of floor, pins through faults, and proofs of writes | Held |
-| Faults | 26 to 30, 32 to 37, 39, 40, 42, 94, 165 | Kills, pauses, cuts, lost zones, wrong clocks, full disks, a stale store, and S3 down | Held, but for the feed in 28 and the stall in 29 |
+| Faults | 26 to 30, 32 to 37, 39, 40, 42, 94, 165 | Kills, pauses, cuts, lost zones, wrong clocks, full disks, a stale store, and S3 down | Held, but for the feed in 28 and the stall in 29 and 35 |
 | The log | 168, 237 to 243, 93, 170 | Old, empty, damaged, hung and full disks, singly, in pairs and after power cuts. Most disks lost, all gone back, and a new address | Held, but for the stall in 237 |
 | Refills and resizing | 97, 98, 147 to 152, 154, 244 to 246, 258 | The epoch and the owners before and after a loss, also with the store down | Held |
 | The window | 41, 254 | Windows of 30 s with late calls, and of 3,000 s that refuse them | Held |
@@ -82,7 +82,8 @@ These ran on development builds of each change, before it was merged. The audit 
 | `forget` | 238 forgets, whole or before a time, with late calls, through refills, power cuts, a rebuild and a restore. The rule for a step's boundary was read from the source | Held |
 | The model of version 5 | Recomputed from its definition alone, through a kill and two changes of model | Held |
 
-Three whole seeds then ran on a release build of `412ef9d6`. Seeds 1 and 6 held, and seed 8 met the stall. That one ran out of time, and its record was not judged.
+Three whole seeds then ran on a release build of `412ef9d6`. Seeds 1 and 6 held. Seed 8 met the stall, and was stopped before its rebuild and restore. Its answers were right.
+The judge at first also called an alert late there, since it wrongly held a catch-up to the superstep of its match. A catch-up now counts from the end of its gap.
 
 ### Scripts of earlier bugs
 
