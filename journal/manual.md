@@ -35,9 +35,13 @@ Older entries use the words on the left.
 | witness | nothing: the voters keep the log itself |
 | stand-in (of a worker) | replacement |
 | meeting | consistency check |
-| leap (of stream time); way back | time jump; undo point |
+| leap (of stream time; of a clock) | time jump; jump |
+| leap (of superstep numbers; over cutoffs) | renumbering; skip |
+| handover (of buckets; of a checkpoint's parts; of the list of coordinators) | sending buckets; redistribution; list change |
 | hold | retention hold |
 | term (of workers) | membership version |
 | piece | nothing: a lost share is refilled from the store and a tail |
 
-"Pin" and "hand-over" stay, because they are in the API. "Anchor" stays, because it is a folder in the store, and what it names is no longer a commit index.
+The code was renamed by a script, in one commit. Two words are only half gone. Inside the log, a *seat* is still a voter's fixed place, which is not the same as the process that holds it. And the type `Term` kept its name, since a script could not tell it from Raft's term and the coordinators'.
+
+"Pin", a source's "hand-over", and "leap" in names that users or stored data have all stay. "Anchor" stays, because it is a folder in the store, and what it names is no longer a commit index.

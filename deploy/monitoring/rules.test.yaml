@@ -221,16 +221,16 @@ tests:
               summary: The program hops is switched off after a panic. `tidewater status` has the reason.
       - { alertname: TidewaterProgramOff, eval_time: 12m, exp_alerts: [] }
 
-  - name: a seat is missed once no gateway sees it at work
+  - name: a voter is missed once no gateway sees it at work
     interval: 1m
     input_series:
-      - { series: 'tidewater_log_seats{instance="a"}', values: 5x30 }
-      - { series: 'tidewater_log_seats{instance="b"}', values: 5x30 }
-      - { series: 'tidewater_log_seats_at_work{instance="a"}', values: 4x30 }
-      - { series: 'tidewater_log_seats_at_work{instance="b"}', values: 5x10 4x20 }
+      - { series: 'tidewater_log_voters{instance="a"}', values: 5x30 }
+      - { series: 'tidewater_log_voters{instance="b"}', values: 5x30 }
+      - { series: 'tidewater_log_voters_at_work{instance="a"}', values: 4x30 }
+      - { series: 'tidewater_log_voters_at_work{instance="b"}', values: 5x10 4x20 }
     alert_rule_test:
-      - { alertname: TidewaterLogSeatDown, eval_time: 10m, exp_alerts: [] }
-      - alertname: TidewaterLogSeatDown
+      - { alertname: TidewaterLogVoterDown, eval_time: 10m, exp_alerts: [] }
+      - alertname: TidewaterLogVoterDown
         eval_time: 20m
         exp_alerts:
           - exp_labels: { severity: warning }

@@ -216,8 +216,8 @@ groups:
           summary: No backup has been finished for over a day.
 
       # Both are 0 unless the coordinators replicate the log.
-      - alert: TidewaterLogSeatDown
-        expr: max(tidewater_log_seats_at_work) < max(tidewater_log_seats)
+      - alert: TidewaterLogVoterDown
+        expr: max(tidewater_log_voters_at_work) < max(tidewater_log_voters)
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use sysinfo::Signal;
-use tidewater_client::{Export, ExportOptions, SeatStatus, Status, Wanted};
+use tidewater_client::{Export, ExportOptions, Status, VoterStatus, Wanted};
 use tokio::time::{sleep, timeout_at};
 
 use crate::plan::{Harm, Start};
@@ -61,7 +61,7 @@ pub(crate) async fn inject(
     Ok(try_join_all(series).await?.into_iter().flatten().collect())
 }
 
-/// Waits until every replica is in step, with as many workers as it had when the cluster was `whole`, and every seat of
+/// Waits until every replica is in step, with as many workers as it had when the cluster was `whole`, and every voter of
 /// the log is at work.
 async fn await_healing(state: &SessionState, whole: &Status) {
     let mut steady = (state.now(), Vec::new());
@@ -138,12 +138,12 @@ async fn victims(state: &SessionState, target: &str) -> Result<(Vec<Node>, Strin
             _ => members.pop(),
         }
     } else if matches!(target, "log-leader" | "log-follower") {
-        let seats = state.client().status(Wanted::LATEST).await?.value.log.ok_or_else(missing)?.seats;
-        let is_meant = |seat: &SeatStatus| match target {
-            "log-leader" => seat.leads.iter().any(|log| log == "updates"),
-            _ => seat.leads.is_empty(),
+        let voters = state.client().status(Wanted::LATEST).await?.value.log.ok_or_else(missing)?.voters;
+        let is_meant = |voter: &VoterStatus| match target {
+            "log-leader" => voter.leads.iter().any(|log| log == "updates"),
+            _ => voter.leads.is_empty(),
         };
-        seats.iter().position(is_meant).and_then(|seat| state.processes().find(&format!("coordinator-{seat}")))
+        voters.iter().position(is_meant).and_then(|voter| state.processes().find(&format!("coordinator-{voter}")))
     } else {
         state.processes().find(target)
     };

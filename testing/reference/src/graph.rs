@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
-use tidewater_model::leap::LeapState;
+use tidewater_model::time_jump::TimeJumpState;
 use tidewater_model::{
     ActivityContents, Attributed, Change, Dating, Edge, Fields, Forget, Inserts, Mark, MarkNote, Position, Record,
     Source, SourceChange, Time, VertexId,
@@ -14,7 +14,7 @@ use crate::Snapshot;
 use crate::callers::{Callers, Edit};
 use crate::fraud::hash;
 use crate::ids::Ids;
-use crate::leaps::Leaps;
+use crate::time_jumps::TimeJumps;
 
 /// A whole graph in one machine's memory.
 #[derive(Clone, Debug)]
@@ -29,7 +29,7 @@ pub struct Graph {
     forgets: Vec<Forget>,
     ids: Ids,
     /// From the first dated record on, if there is a window.
-    leaps: Option<Leaps>,
+    time_jumps: Option<TimeJumps>,
     /// Of the last record applied.
     position: Position,
     /// What it was told is undone, and what the records so far have said is.
@@ -82,7 +82,7 @@ impl Graph {
             forgotten: BTreeMap::new(),
             forgets: Vec::new(),
             ids: Ids::default(),
-            leaps: None,
+            time_jumps: None,
             position: 0,
             withheld: Vec::new(),
             undone: Vec::new(),
@@ -123,8 +123,8 @@ impl Graph {
     }
 
     /// Takes over the calls that waited where the log was [skipped](Self::skip_to) to, and the counts that judge them.
-    pub fn note_leap_state(&mut self, state: Option<LeapState>) {
-        self.leaps = self.window.seconds.zip(state).map(|(window, state)| Leaps::resume(window, state));
+    pub fn note_time_jump_state(&mut self, state: Option<TimeJumpState>) {
+        self.time_jumps = self.window.seconds.zip(state).map(|(window, state)| TimeJumps::resume(window, state));
     }
 
     /// Takes over the numbers that had been forgotten there. Their calls that still counted must have been given already.
@@ -204,8 +204,10 @@ impl Graph {
     fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_rows: &Inserts) {
         self.position += 1;
         if let Some((window, Dating { sender, .. })) = self.window.seconds.zip(dating) {
-            let (now, is_new) = (self.window.stream_time, self.leaps.is_none());
-            self.leaps.get_or_insert_with(|| Leaps::new(window, now)).begin(sender, now, is_new, || self.ids.count());
+            let (now, is_new) = (self.window.stream_time, self.time_jumps.is_none());
+            self.time_jumps
+                .get_or_insert_with(|| TimeJumps::new(window, now))
+                .begin(sender, now, is_new, || self.ids.count());
         }
         match record {
             Record::Batch(batch) => {
@@ -246,12 +248,12 @@ impl Graph {
                 {
                     self.ids.spans.stream(times);
                 }
-                if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some() && counts) {
-                    leaps.count_chunk(self.window.stream_time, new_rows, &chunk.slices);
+                if let Some(time_jumps) = self.time_jumps.as_mut().filter(|_| dating.is_some() && counts) {
+                    time_jumps.count_chunk(self.window.stream_time, new_rows, &chunk.slices);
                 }
             }
             Record::Advance(time) => self.advance(*time),
-            Record::Omitted(_) | Record::Meeting | Record::Restored => {}
+            Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
             Record::Source(change) => {
                 if let SourceChange::Undo(undo) = change {
                     self.undone.extend(undo.files.iter().map(|file| (file.source.clone(), file.began..self.position)));
@@ -259,7 +261,7 @@ impl Graph {
                 self.ids.apply(self.position, change);
             }
         }
-        let released = self.leaps.as_mut().map(|leaps| leaps.release(self.window.stream_time, dating));
+        let released = self.time_jumps.as_mut().map(|time_jumps| time_jumps.release(self.window.stream_time, dating));
         released.into_iter().flatten().for_each(|(call, fields)| self.insert(call, fields));
         self.finish_forgets();
     }
@@ -281,12 +283,12 @@ impl Graph {
 
     /// Whether a new update applies at once. If not, it waits.
     fn admit(&mut self, change: Change, fields: Option<Fields>, dating: Option<Dating>) -> bool {
-        let Some(leaps) = &mut self.leaps else { return true };
+        let Some(time_jumps) = &mut self.time_jumps else { return true };
         match (change, dating) {
             (Change::Insert(call), Some(dating)) if call.src != call.dst => {
-                return leaps.admit(call, fields, self.window.stream_time, dating);
+                return time_jumps.admit(call, fields, self.window.stream_time, dating);
             }
-            (Change::Expire { src, dst }, _) => leaps.expire(src, dst),
+            (Change::Expire { src, dst }, _) => time_jumps.expire(src, dst),
             _ => {}
         }
         true
@@ -336,7 +338,7 @@ impl Graph {
 
     /// The calls that are too far ahead of stream time to count yet.
     pub fn waiting(&self) -> &[(Edge, Option<Fields>)] {
-        self.leaps.as_ref().map_or(&[], Leaps::waiting)
+        self.time_jumps.as_ref().map_or(&[], TimeJumps::waiting)
     }
 
     /// How many updates have been skipped, because their ids were seen before.

@@ -27,7 +27,6 @@ mod field_features;
 mod fraud;
 mod graph;
 mod ids;
-mod leaps;
 mod pagerank;
 mod paths;
 mod probe;
@@ -35,6 +34,7 @@ mod program;
 mod snapshot;
 mod spans;
 mod suspicion;
+mod time_jumps;
 mod vicinity;
 
 pub use cdlp::cdlp;

@@ -130,7 +130,7 @@ fn reads_go_on_with_a_fault_in_each_replica() {
 
 #[test]
 fn a_feed_goes_on_with_no_gap_from_one_replica_to_another() {
-    let reached = ["feeds that changed replica with no gap", "feeds resumed", "leaps"];
+    let reached = ["feeds that changed replica with no gap", "feeds resumed", "skips of cutoffs"];
     passes(Scenario::SwitchingFeed, 100, &reached);
 }
 
@@ -758,7 +758,7 @@ fn a_feed_has_no_gap_for_a_worker_that_was_drained() {
 #[test]
 fn lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
     let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked"];
-    let ways = ["shares that stand-ins loaded", "shares that were shared out", "refills of the lost vertices alone"];
+    let ways = ["shares that replacements loaded", "shares that were shared out", "refills of the lost vertices alone"];
     passes(Scenario::RepairedLosses, 120, &[&reached[..], &ways].concat());
     passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
     passes(Scenario::NeedlessRepairs, 120, &["repairs"]);
@@ -767,7 +767,7 @@ fn lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
 #[test]
 fn a_loss_is_refilled_during_a_full_run_and_while_the_store_is_down() {
     passes(Scenario::LossesDuringFullRuns, 30, &["refills that were full runs"]);
-    passes(Scenario::LossesInAnOutage, 20, &["shares that stand-ins loaded", "shares that were shared out"]);
+    passes(Scenario::LossesInAnOutage, 20, &["shares that replacements loaded", "shares that were shared out"]);
 }
 
 #[test]
@@ -834,7 +834,7 @@ fn a_seed_replays_exactly_in_another_process() {
 }
 
 #[test]
-fn a_worker_that_wakes_before_its_stand_in_is_ready_goes_on_with_its_share() {
+fn a_worker_that_wakes_before_its_replacement_is_ready_goes_on_with_its_share() {
     let reached = ["workers that came back with their shares", "workers that came back too late"];
     passes(Scenario::ReturnDuringRefill, 40, &reached);
 }

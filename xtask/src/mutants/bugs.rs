@@ -85,7 +85,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A call that has waited loses its fields",
         caught_in: "waiting-fields",
-        file: "crates/engine/worker/src/leader/leap_guard.rs",
+        file: "crates/engine/worker/src/leader/time_jump_guard.rs",
         find: "apply(Change::Insert(call), fields);",
         replace: "apply(Change::Insert(call), fields.filter(|_| false));",
     },
@@ -212,14 +212,14 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "An expiry leaves its edge's waiting calls",
         caught_in: "wrong-dates",
-        file: "crates/engine/worker/src/leader/leap_guard.rs",
+        file: "crates/engine/worker/src/leader/time_jump_guard.rs",
         find: "self.guard.waiting.remove_edge(src, dst);",
         replace: "let _ = (src, dst);",
     },
     Bug {
         name: "The calls that wait are left out of the checkpoint",
         caught_in: "wrong-dates",
-        file: "crates/engine/worker/src/leader/leap_guard.rs",
+        file: "crates/engine/worker/src/leader/time_jump_guard.rs",
         find: "guard.waiting.iter().collect()",
         replace: "guard.waiting.iter().take(0).collect()",
     },
@@ -360,8 +360,8 @@ pub const BUGS: &[Bug] = &[
         name: "Digests are not compared",
         caught_in: "differing-replica",
         file: "crates/state/protocol/src/control/disputes.rs",
-        find: "meeting.arrivals.len() > 1",
-        replace: "meeting.arrivals.len() > 10",
+        find: "consistency_check.arrivals.len() > 1",
+        replace: "consistency_check.arrivals.len() > 10",
     },
     Bug {
         name: "Digests leave out the results",
@@ -491,7 +491,7 @@ pub const BUGS: &[Bug] = &[
         replace: "(last_updates == 0 &&",
     },
     Bug {
-        name: "Numbers never leap",
+        name: "Numbers never jump",
         caught_in: "forgotten-supersteps",
         file: "crates/state/protocol/src/control/numbering.rs",
         find: "_ => present,",
@@ -638,11 +638,11 @@ pub const BUGS: &[Bug] = &[
         replace: "replica.layout().epoch.replicas > 99 && self.is_comparable()",
     },
     Bug {
-        name: "A feed passes over a replica's leap with no gap",
+        name: "A feed passes over a replica's skip with no gap",
         caught_in: "lost-crossing",
         file: "crates/engine/publish/src/history.rs",
-        find: "if summary.is_leap {",
-        replace: "if summary.is_leap && previous == 0 {",
+        find: "if summary.skips_cutoffs {",
+        replace: "if summary.skips_cutoffs && previous == 0 {",
     },
     Bug {
         name: "Each replica ends its supersteps at cutoffs of its own",
@@ -652,7 +652,7 @@ pub const BUGS: &[Bug] = &[
         replace: "(epoch.replicas > 99).then(",
     },
     Bug {
-        name: "A replica that is behind leaps to the newest cutoff at once",
+        name: "A replica that is behind skips to the newest cutoff at once",
         caught_in: "switching-feed",
         file: "crates/engine/worker/src/leader/shared_cutoffs.rs",
         find: "self.steps_in_turn();",

@@ -60,7 +60,7 @@ pub const REFILL_BUGS: &[Bug] = &[
         replace: "slot != Slot::MAX",
     },
     Bug {
-        name: "A refill does not tell a stand-in which of its mirrors are too large for triangles",
+        name: "A refill does not tell a replacement which of its mirrors are too large for triangles",
         caught_in: "compute",
         file: "crates/engine/compute/src/rounds/common/mod.rs",
         find: "eligibility::tell(&refilled.readers[own], lane)",
@@ -102,7 +102,7 @@ pub const REFILL_BUGS: &[Bug] = &[
         replace: "            if self.has_gap && self.saved.is_empty() {",
     },
     Bug {
-        name: "A stand-in that was itself the lost worker keeps its old graph",
+        name: "A replacement that was itself the lost worker keeps its old graph",
         caught_in: "worker",
         file: "crates/engine/worker/src/status.rs",
         find: "!control.replica(replica).is_joining(&self.member)",

@@ -133,7 +133,7 @@ impl Recomputation {
 pub struct Advance {
     /// Unix seconds, or `"now"`.
     pub until: UntilJson,
-    /// Also frees the graphs that an earlier release has kept from before leaps of stream time.
+    /// Also frees the graphs that an earlier release has kept from before jumps of stream time.
     #[serde(default)]
     pub forget_leaps: bool,
 }

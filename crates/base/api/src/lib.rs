@@ -32,7 +32,7 @@ pub use inquiries::{
     Lookup, NEIGHBOURS_MAX, Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts,
     SubscriberActivity, Suspects,
 };
-pub use log::{LogStatus, SeatState, SeatStatus};
+pub use log::{LogStatus, VoterState, VoterStatus};
 pub use marks::{MarkDetails, Marked};
 pub use problem::{Conflict, Problem};
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};

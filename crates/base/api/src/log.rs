@@ -8,23 +8,23 @@ use utoipa::ToSchema;
 pub struct LogStatus {
     /// On how many disks a write is before it is acknowledged.
     pub copies: usize,
-    /// How many seats take new records just now. Writes need as many as `copies`.
-    pub seats_at_work: usize,
+    /// How many voters take new records just now. Writes need as many as `copies`.
+    pub voters_at_work: usize,
     /// What needs attention, if some do not.
     pub warning: Option<String>,
     /// One for each coordinator, in the order of the settings.
-    pub seats: Vec<SeatStatus>,
+    pub voters: Vec<VoterStatus>,
 }
 
 /// One coordinator's copy of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SeatStatus {
+pub struct VoterStatus {
     /// Where the other nodes reach it.
     pub address: String,
     /// Its zone, if it has one and answers.
     pub zone: Option<String>,
     /// The worse of its states in the two logs.
-    pub state: SeatState,
+    pub state: VoterState,
     /// The logs that it leads: `updates`, `control`, both or neither.
     pub leads: Vec<String>,
     /// How many records it lacks, of both logs together.
@@ -33,10 +33,10 @@ pub struct SeatStatus {
     pub problem: Option<String>,
 }
 
-/// Whether a seat counts. A greater state is worse.
+/// Whether a voter counts. A greater state is worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub enum SeatState {
+pub enum VoterState {
     /// It takes new records.
     AtWork,
     /// It has just started, has fallen behind, or is cut off from the leader.
@@ -47,7 +47,7 @@ pub enum SeatState {
     Silent,
 }
 
-impl SeatState {
+impl VoterState {
     /// As people say it.
     pub fn words(self) -> &'static str {
         match self {

@@ -119,7 +119,7 @@ pub struct Status {
     pub stream_time_advanced: bool,
     /// The calls that an earlier release acknowledged, and that are not in the graph yet, since they are far ahead of it.
     pub waiting_calls: Option<WaitingCalls>,
-    /// If it leapt under an earlier release and ended much of the graph, the position up to which a backup still has that.
+    /// If it jumped under an earlier release and ended much of the graph, the position up to which a backup still has that.
     pub position_before_leap: Option<u64>,
     /// The time that the machines' clocks agree on, in Unix seconds. Without one, a cluster with a window may refuse inserts.
     pub present: Option<u32>,

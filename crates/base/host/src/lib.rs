@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use disk::{Disk, DiskError};
 pub use lanes::{LANES_MAX, LaneRunner, Lanes, Mail, PhaseKind, Post};
-pub use log::{Entry, Log, LogCopies, LogError, LogReader, LogSeat, RECORD_BYTES_MAX};
+pub use log::{Entry, Log, LogCopies, LogError, LogReader, LogVoter, RECORD_BYTES_MAX};
 pub use log_name::{LogName, PerLog};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};

@@ -80,15 +80,15 @@ pub trait Log: Send + Sync {
         false
     }
 
-    /// What each of its seats says of itself, if the cluster replicates it.
-    async fn seats(&self) -> Option<Vec<LogSeat>> {
+    /// What each of its voters says of itself, if the cluster replicates it.
+    async fn voters(&self) -> Option<Vec<LogVoter>> {
         None
     }
 }
 
 /// One coordinator's copy of a replicated log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LogSeat {
+pub struct LogVoter {
     /// Where the other nodes reach it.
     pub address: Address,
     /// If not, nothing else is known of it.

@@ -16,7 +16,7 @@ use crate::{Attributed, Dating, Position, Record};
 /// # use tidewater_model::{Attributed, ChunkPiece, Record};
 /// let piece = ChunkPiece { earlier: vec![7], bytes: "rows".into() };
 /// for (token, yields_to_feeds) in [(None, false), (Some("loader".into()), false), (None, true)] {
-///     let record = Attributed { token, yields_to_feeds, ..Record::Meeting.into() };
+///     let record = Attributed { token, yields_to_feeds, ..Record::ConsistencyCheck.into() };
 ///     let logged = piece.encode_after(record.clone());
 ///     assert_eq!(Attributed::decode(&logged).as_ref(), Ok(&record));
 ///     assert_eq!(ChunkPiece::decode(&logged), Ok(piece.clone()));

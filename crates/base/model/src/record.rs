@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
-use crate::leap::Count;
+use crate::time_jump::Count;
 use crate::{Batch, ClusterId, Dating, Edge, FieldColumn, Imported, Inserts, Omission, Source, SourceChange, Time};
 
 pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 3 };
@@ -47,7 +47,7 @@ pub enum Record {
     /// Nothing, in place of a record that could not be read. Only a restore logs it.
     Omitted(Omission),
     /// Changes nothing. Every replica ends a superstep here, so that their results can be compared.
-    Meeting,
+    ConsistencyCheck,
     /// Changes nothing. It begins a restored cluster's own log, which is then never taken for a whole history.
     Restored,
 }
@@ -172,7 +172,7 @@ impl Record {
         match self {
             Self::Batch(batch) => batch.updates.len() as u64,
             Self::Bulk(chunk) => chunk.rows,
-            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) | Self::Meeting | Self::Restored => 0,
+            Self::Advance(_) | Self::Source(_) | Self::Omitted(_) | Self::ConsistencyCheck | Self::Restored => 0,
         }
     }
 
@@ -218,7 +218,7 @@ pub struct BulkChunk {
     pub latest: Option<Time>,
     /// By which gateways estimate the memory that its rows take, without reading them. It may be empty.
     pub sketch: Vec<u8>,
-    /// How many of its calls are dated in each slice of the window, by which the leader judges leaps. It may be empty.
+    /// How many of its calls are dated in each slice of the window, by which the leader judges jumps. It may be empty.
     /// Only a [`Record`] stores it.
     #[serde(skip)]
     pub slices: BTreeMap<Time, Count>,
@@ -372,8 +372,9 @@ mod tests {
     #[test]
     fn a_record_of_the_first_release_is_undated_and_keeps_its_token_and_its_piece() {
         let piece = crate::ChunkPiece { earlier: vec![7], bytes: "rows".into() };
-        let logged = UNDATED_RECORD.encode(&(Record::Meeting, "loader", true, &piece));
-        let expected = Attributed { token: Some("loader".into()), yields_to_feeds: true, ..Record::Meeting.into() };
+        let logged = UNDATED_RECORD.encode(&(Record::ConsistencyCheck, "loader", true, &piece));
+        let expected =
+            Attributed { token: Some("loader".into()), yields_to_feeds: true, ..Record::ConsistencyCheck.into() };
         assert_eq!(Attributed::decode(&logged), Ok(expected));
         assert_eq!(crate::ChunkPiece::decode(&logged), Ok(piece));
     }

@@ -1,5 +1,5 @@
 //! Digests of results. One is taken from the tables when a check asks for it. The other is kept up to date as they
-//! change, so that replicas can compare theirs at any meeting.
+//! change, so that replicas can compare theirs at any consistency check.
 
 use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, VertexId};

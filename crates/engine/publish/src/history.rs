@@ -6,7 +6,7 @@
 //!
 //! The history is published with its table, so it holds completed supersteps and nothing else.
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
-//! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
+//! No answer spans a superstep that skipped, since another replica may have shown crossings within it.
 
 mod changes;
 mod joined;
@@ -21,7 +21,8 @@ use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Row, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{
-    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Rule, Summary, Threshold, Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Layout, Rule, Summary, Threshold,
+    Trigger,
 };
 use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
@@ -29,7 +30,7 @@ use tidewater_scan::{Batch, Expr, Value};
 use self::changes::ProgramHistory;
 use self::joined::Joined;
 use self::rises::Rises;
-use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
+use crate::limits::publish_history::{GROWTH_MAX, SEARCH_WORK_MAX, SKIPS_MAX, TURN_WORK_MAX};
 
 #[derive(Clone)]
 pub struct History {
@@ -37,12 +38,12 @@ pub struct History {
     homes: Homes,
     rank: Rank,
     programs: Vec<ProgramHistory>,
-    /// For each recent superstep that leapt, the superstep before it.
-    leaps: RedBlackTreeMapSync<Superstep, Superstep>,
+    /// For each recent superstep that skipped, the superstep before it.
+    skips: RedBlackTreeMapSync<Superstep, Superstep>,
     /// The last superstep that was closed.
     last: Superstep,
-    /// The supersteps of the last meetings, oldest first.
-    meetings: [Superstep; HISTORY_MEETINGS],
+    /// The supersteps of the last consistency checks, oldest first.
+    consistency_checks: [Superstep; HISTORY_CONSISTENCY_CHECKS],
     /// The first superstep that was closed.
     first: Option<Superstep>,
     /// The last superstep before buckets last moved. Changes up to there may be of vertices whose rows are now elsewhere.
@@ -58,9 +59,9 @@ impl History {
             homes: layout.epoch.homes(),
             rank,
             programs: vec![ProgramHistory::default(); layout.schemas.len()],
-            leaps: RedBlackTreeMapSync::new_sync(),
+            skips: RedBlackTreeMapSync::new_sync(),
             last: 0,
-            meetings: [0; HISTORY_MEETINGS],
+            consistency_checks: [0; HISTORY_CONSISTENCY_CHECKS],
             first: None,
             rows_moved: 0,
             rises: layout.schemas.iter().map(Rises::new).collect(),
@@ -87,17 +88,17 @@ impl History {
     pub(crate) fn close(&mut self, summary: &Summary) {
         let stamp = summary.stamp;
         self.first.get_or_insert(stamp.superstep);
-        if summary.is_meeting {
-            self.meetings.rotate_left(1);
-            self.meetings[HISTORY_MEETINGS - 1] = stamp.superstep;
+        if summary.is_consistency_check {
+            self.consistency_checks.rotate_left(1);
+            self.consistency_checks[HISTORY_CONSISTENCY_CHECKS - 1] = stamp.superstep;
         }
         let previous = std::mem::replace(&mut self.last, stamp.superstep);
-        if summary.is_leap {
-            self.note_leap(stamp.superstep, previous);
+        if summary.skips_cutoffs {
+            self.note_skip(stamp.superstep, previous);
         }
         for (program, schema) in self.programs.iter_mut().zip(&self.layout.schemas) {
             program.close(stamp, summary.stream_time.time);
-            program.trim(|oldest| room(&self.layout, schema, oldest > self.meetings[0]));
+            program.trim(|oldest| room(&self.layout, schema, oldest > self.consistency_checks[0]));
         }
     }
 
@@ -106,23 +107,23 @@ impl History {
         Some((self.first?, self.rises.get(program)?.as_ref()?.counts()))
     }
 
-    fn note_leap(&mut self, superstep: Superstep, previous: Superstep) {
-        self.leaps.insert_mut(superstep, previous);
-        if self.leaps.size() > LEAPS_MAX
-            && let Some((&oldest, _)) = self.leaps.first()
+    fn note_skip(&mut self, superstep: Superstep, previous: Superstep) {
+        self.skips.insert_mut(superstep, previous);
+        if self.skips.size() > SKIPS_MAX
+            && let Some((&oldest, _)) = self.skips.first()
         {
-            self.leaps.remove_mut(&oldest);
+            self.skips.remove_mut(&oldest);
             self.programs.iter_mut().for_each(|program| program.forget_through(oldest));
         }
     }
 
-    /// The first part of a run that has no leap in it, as its `after` and its `through`.
-    fn without_leaps(&self, mut after: Superstep, through: Superstep) -> (Superstep, Superstep) {
-        for (&leap, &previous) in self.leaps.range((Excluded(after), Included(through.max(after)))) {
+    /// The first part of a run that has no skip in it, as its `after` and its `through`.
+    fn without_skips(&self, mut after: Superstep, through: Superstep) -> (Superstep, Superstep) {
+        for (&skip, &previous) in self.skips.range((Excluded(after), Included(through.max(after)))) {
             if previous > after {
                 return (after, previous);
             }
-            after = leap;
+            after = skip;
         }
         (after, through.max(after))
     }
@@ -151,7 +152,7 @@ impl History {
         let joined = Joined::new(self, &programs, &columns)?;
         let row_starts = [size_of::<VertexId>(), size_of::<VertexId>() + joined.row_bytes()];
         let item_bytes = row_starts[1] + joined.row_bytes();
-        let (after, through) = self.without_leaps(after.max(joined.complete_after()?), through);
+        let (after, through) = self.without_skips(after.max(joined.complete_after()?), through);
         let supersteps = joined.between(after, through, present_rows).await;
         let mut found = Crossings { after, through, crossings: Vec::new() };
         let (mut work, mut work_before_turn, terms) = (0, 0, watched.terms());
@@ -223,9 +224,9 @@ impl History {
 
 /// The bytes that one program's history may take. Several plain numbers are counters, which most calls change.
 #[inline]
-fn room(layout: &Layout, schema: &Schema, is_since_last_meetings: bool) -> usize {
+fn room(layout: &Layout, schema: &Schema, is_since_last_consistency_checks: bool) -> usize {
     let is_counters = schema.columns.len() > 1 && schema.columns.iter().all(|column| column.meaning == Meaning::Number);
-    let may_grow = is_counters || (is_since_last_meetings && layout.epoch.replicas > 1);
+    let may_grow = is_counters || (is_since_last_consistency_checks && layout.epoch.replicas > 1);
     layout.epoch.settings.limits.history_bytes_max * if may_grow { GROWTH_MAX } else { 1 }
 }
 
@@ -266,8 +267,8 @@ mod tests {
         history_among(1, risers, &[], limits)
     }
 
-    /// With several replicas, every superstep is a meeting.
-    fn history_among(replicas: usize, risers: &[u64], leaps: &[Superstep], limits: Limits) -> History {
+    /// With several replicas, every superstep is a consistency check.
+    fn history_among(replicas: usize, risers: &[u64], skips: &[Superstep], limits: Limits) -> History {
         let settings = Settings { limits, ..Settings::default() };
         let epoch = Arc::new(Epoch { settings, replicas, ..Epoch::on_machines(["m"]) });
         let columns = vec![Column::new("level", Meaning::Number, 1), Column::new("label", Meaning::Id, 1)];
@@ -278,8 +279,8 @@ mod tests {
             (0..1000).for_each(|id| history.note(id, 0, &[5, 0], &[5, 1]));
             history.note(u64::MAX, 0, &[5, 0], &[6, 0]);
             let stamp = Stamp { superstep, cutoff: superstep, ..Stamp::default() };
-            let is_leap = leaps.contains(&superstep);
-            history.close(&Summary { stamp, is_meeting: replicas > 1, is_leap, ..Summary::default() });
+            let skips_cutoffs = skips.contains(&superstep);
+            history.close(&Summary { stamp, is_consistency_check: replicas > 1, skips_cutoffs, ..Summary::default() });
         }
         history
     }
@@ -380,7 +381,7 @@ mod tests {
     }
 
     #[test]
-    fn among_replicas_it_grows_to_reach_back_over_the_last_meetings_but_only_so_far() {
+    fn among_replicas_it_grows_to_reach_back_over_the_last_consistency_checks_but_only_so_far() {
         let limits = Limits { history_bytes_max: 1000, ..Limits::default() };
         let found = ask(&history_among(2, &[100, 100, 100, 100], &[], limits), 1);
         assert_eq!(outline(&found), (3, 5, 200));
@@ -388,7 +389,7 @@ mod tests {
     }
 
     #[test]
-    fn a_run_ends_before_a_leap_or_begins_after_it() {
+    fn a_run_ends_before_a_skip_or_begins_after_it() {
         let history = history_among(2, &[1, 2, 3, 4], &[3, 4], Limits::default());
         assert_eq!(
             [1, 2, 3, 4].map(|after| outline(&ask(&history, after))),

@@ -8,10 +8,10 @@ pub(crate) mod publish_history {
     /// It gives way to other searches after about this many.
     pub(crate) const TURN_WORK_MAX: usize = 1 << 18;
     /// A history of counters has this many times the usual room. With several replicas any may grow so far, in order to
-    /// reach back over the last meetings.
+    /// reach back over the last consistency checks.
     pub(crate) const GROWTH_MAX: usize = 8;
-    /// Over a minute of the shortest supersteps, if every one of them leaps.
-    pub(crate) const LEAPS_MAX: usize = 8192;
+    /// Over a minute of the shortest supersteps, if every one of them skips.
+    pub(crate) const SKIPS_MAX: usize = 8192;
 }
 
 pub(crate) mod publish_pins {

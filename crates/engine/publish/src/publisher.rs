@@ -107,16 +107,16 @@ impl Publisher {
     /// Goes by the term that `peers` have just begun, and sends the results of buckets that change hands. Readers keep
     /// the old term's table until a superstep of the new one is complete.
     ///
-    /// The workers of the `emptied` ranks are stand-ins, which have nothing. Each gets its buckets from their other holders.
-    pub fn hand_over(&mut self, peers: &Peers, emptied: &[Rank], outbox: &mut Outbox) {
+    /// The workers of the `emptied` ranks are replacements, which have nothing. Each gets its buckets from their other holders.
+    pub fn send_buckets(&mut self, peers: &Peers, emptied: &[Rank], outbox: &mut Outbox) {
         if emptied.contains(&self.rank) {
             self.clear();
         }
         self.backups = peers.epoch().backups();
-        self.table.hand_over(peers.epoch(), self.rank, emptied, outbox);
+        self.table.send_buckets(peers.epoch(), self.rank, emptied, outbox);
     }
 
-    /// Takes in what [`Publisher::hand_over`] sent.
+    /// Takes in what [`Publisher::send_buckets`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.table.take_over(inbox)
     }
@@ -238,11 +238,11 @@ impl Publisher {
     /// Tells the leader that this worker has staged its results. The leader waits until all have, and checks that they cover
     /// the vertices and nothing else. The others know of that only after the next exchange.
     ///
-    /// At a meeting it gives the leader the digest of all workers' results. Otherwise it returns 0.
+    /// At a consistency check it gives the leader the digest of all workers' results. Otherwise it returns 0.
     pub async fn report_staged(&self, peers: &mut Peers, staged: &Published) -> Result<u64, EpochError> {
         let mut barrier = Outbox::default();
         barrier.add(Rows(self.table.index().used_count() as u64));
-        if staged.summary.is_meeting {
+        if staged.summary.is_consistency_check {
             barrier.add(ResultsDigest(self.table.digest()));
         }
         let Some(sums) = peers.tell_leader(barrier).await? else { return Ok(0) };
@@ -351,8 +351,8 @@ mod tests {
             // The second repair overtakes the first.
             for _ in 0..2 {
                 let epoch = Arc::clone(peers.epoch());
-                let stand_ins = emptied.iter().map(|&rank| epoch.member(rank).clone()).collect();
-                let repair = Amendment::repair(&epoch, emptied.to_vec(), stand_ins, "").unwrap();
+                let replacements = emptied.iter().map(|&rank| epoch.member(rank).clone()).collect();
+                let repair = Amendment::repair(&epoch, emptied.to_vec(), replacements, "").unwrap();
                 peers.begin_term(&Arc::new(repair.apply_to(&epoch).unwrap()));
                 match emptied.contains(&peers.rank()) {
                     true if epoch.term.is_repair() => {}
@@ -360,7 +360,7 @@ mod tests {
                     false => publisher.go_back_to(&staged),
                 }
                 let mut outbox = Outbox::default();
-                publisher.hand_over(&peers, emptied, &mut outbox);
+                publisher.send_buckets(&peers, emptied, &mut outbox);
                 publisher.take_over(&peers.exchange(outbox).await?)?;
             }
             Ok([before, digests(&publisher)])
@@ -369,7 +369,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stand_in_gets_the_results_and_the_share_of_the_digest_that_were_lost() {
+    fn a_replacement_gets_the_results_and_the_share_of_the_digest_that_were_lost() {
         for emptied in [&[0][..], &[1], &[2], &[3], &[1, 3]] {
             for [before, after] in around_a_repair(emptied) {
                 assert!(before == after && before.1 != 0, "{emptied:?}: {before:?} became {after:?}");

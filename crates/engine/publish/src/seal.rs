@@ -1,7 +1,7 @@
 //! Checksums that lie beside results in memory, and are checked whenever those are read or replaced.
 //!
 //! Replicas compare digests of what they have written, which say nothing of what has become of it since. Reading every
-//! result again for each meeting would be slow, and an idle cluster has no meetings.
+//! result again for each consistency check would be slow, and an idle cluster has no consistency checks.
 
 use tidewater_model::hash::checksum;
 

@@ -1,4 +1,4 @@
-//! Sharing out the lost shares that no stand-in takes. It is a migration whose sender is a copy.
+//! Sharing out the lost shares that no replacement takes. It is a migration whose sender is a copy.
 //!
 //! A share is cut into runs of an order in which neighbours lie close together, so its communities stay together.
 
@@ -27,7 +27,7 @@ pub struct Loss {
     pub before: Arc<Epoch>,
     /// The workers that still have that superstep, in ascending order.
     pub survivors: Vec<Rank>,
-    /// Each rank whose share no stand-in takes, with the worker that has loaded that.
+    /// Each rank whose share no replacement takes, with the worker that has loaded that.
     pub orphans: Vec<(Rank, Rank)>,
 }
 

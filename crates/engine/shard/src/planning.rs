@@ -230,8 +230,8 @@ impl<'a, T: Send> Work<'a, T> {
     ) -> Result<ControlFlow<T, (Outbox, bool)>, EpochError> {
         let (count, mut outbox, mut results, mut is_any_ahead) =
             (self.tasks.len(), Outbox::default(), Vec::new(), false);
-        let mut are_meeting = true;
-        while are_meeting {
+        let mut are_checking = true;
+        while are_checking {
             let stops = each_share(lanes, &mut self.tasks, |share, task| {
                 let received = inbox.as_ref().map_or(Ok(Messages::new()), |it| receive(it, epoch, (share, count)));
                 Ok(match task.resume(received?)? {
@@ -242,8 +242,8 @@ impl<'a, T: Send> Work<'a, T> {
             });
             inbox = None;
             let stops = stops.into_iter().collect::<Result<Vec<_>, _>>().map_err(|Malformed| MISFIT)?;
-            are_meeting = stops.iter().all(Option::is_none);
-            for stop in stops.into_iter().filter(|_| !are_meeting) {
+            are_checking = stops.iter().all(Option::is_none);
+            for stop in stops.into_iter().filter(|_| !are_checking) {
                 match stop.ok_or(MISFIT)? {
                     ControlFlow::Break(result) => results.push(result),
                     ControlFlow::Continue((is_ahead, [bodies, lengths])) => {

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use tidewater_cluster::chunk_copy;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_cluster::store::{Loss, read_again};
 use tidewater_exchange::Peers;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
@@ -261,7 +261,7 @@ impl Fetch {
         let mut may_have_copy = true;
         loop {
             if matches!(answer, Err(StoreError::Missing(_))) && std::mem::take(&mut is_before_undo) {
-                let kept = BeforeLeaps(cluster).chunk_key(position);
+                let kept = BeforeTimeJumps(cluster).chunk_key(position);
                 if let found @ (Ok(_) | Err(StoreError::Unavailable(_))) = host.store.get(&kept).await {
                     (key, answer) = (kept, found);
                 }

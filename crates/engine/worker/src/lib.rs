@@ -36,7 +36,7 @@ use futures::future::BoxFuture;
 use futures::future::join;
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::{Appends, BeforeLeaps, Prefix, with_whole_log};
+use tidewater_cluster::log::{Appends, BeforeTimeJumps, Prefix, with_whole_log};
 use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
 use tidewater_compute::CoreMaker;
@@ -332,7 +332,7 @@ impl Worker {
                 log_watch::await_change(&host, applied.unwrap_or(saved), known.await, mismatch).await;
             }
             EpochError::Trimmed(position) if has_undos => {
-                let copy = BeforeLeaps(epoch.cluster).await_record(&host, position);
+                let copy = BeforeTimeJumps(epoch.cluster).await_record(&host, position);
                 race(copy, log_watch::await_return(&host, position, known.await)).await;
             }
             EpochError::Trimmed(position) => log_watch::await_return(&host, position, known.await).await,

@@ -217,11 +217,11 @@ pub(crate) mod leader_restart {
 pub(crate) mod leader_shared_cutoffs {
     use super::Duration;
 
-    /// A replica takes in turn as many of the newest cutoffs as it can in this time, and leaps over the older ones. If the
+    /// A replica takes in turn as many of the newest cutoffs as it can in this time, and skips over the older ones. If the
     /// quickest replica is lost, reads wait this much longer, and a feed that was less far behind has no gap.
     pub(crate) const CATCH_UP_MAX: Duration = Duration::from_millis(500);
-    /// One that is out of step leaps by up to so many waves at a time, and by no more than one for each worker.
-    pub(crate) const LEAP_WAVES_MAX: u64 = 8;
+    /// One that is out of step skips by up to so many waves at a time, and by no more than one for each worker.
+    pub(crate) const SKIP_WAVES_MAX: u64 = 8;
 }
 
 pub(crate) mod node {

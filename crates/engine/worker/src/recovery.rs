@@ -106,8 +106,8 @@ pub(crate) async fn recover(
             break (0, start(peers, cores.empty(peers), Sequencer::default()));
         };
         let started = match Restored::read(&loader, checkpoint, peers, &shape, |stage| timer.end(stage)).await {
-            Ok(Restored { graph, handover, sequencer }) => {
-                Some((start(peers, cores.open(peers, graph), sequencer), handover))
+            Ok(Restored { graph, redistribution, sequencer }) => {
+                Some((start(peers, cores.open(peers, graph), sequencer), redistribution))
             }
             // An older checkpoint and a longer replay would take no less.
             Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),
@@ -126,10 +126,10 @@ pub(crate) async fn recover(
         let failures: LoadFailures = peers.exchange(outbox).await?.sum();
         timer.end("agree");
 
-        if let (0, Some(((mut core, leader), handover))) = (failures.all, started) {
-            if let Some(handover) = handover {
-                handover.carry_out(peers, core.graph()).await?;
-                timer.end("handover");
+        if let (0, Some(((mut core, leader), redistribution))) = (failures.all, started) {
+            if let Some(redistribution) = redistribution {
+                redistribution.carry_out(peers, core.graph()).await?;
+                timer.end("redistribution");
             }
             break (checkpoint.cutoff, (core, leader));
         }

@@ -100,8 +100,8 @@ pub(crate) fn summarise(
     let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());
     Summary {
         stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices, unconverged },
-        is_meeting: plan.is_meeting,
-        is_leap: plan.is_leap,
+        is_consistency_check: plan.is_consistency_check,
+        skips_cutoffs: plan.skips_cutoffs,
         sources: plan.sources.clone(),
         stream_time: plan.stream_time,
         edge_checksum: inbox.sum::<Checksums>().edges(),

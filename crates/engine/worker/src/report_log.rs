@@ -112,7 +112,7 @@ mod tests {
 
     use super::*;
 
-    /// A worker's report in a superstep. Figures rise, fall, stay and leap.
+    /// A worker's report in a superstep. Figures rise, fall, stay and jump.
     fn report(rank: usize, superstep: u64) -> WorkerReport {
         let (mut report, mut number) = (WorkerReport::default(), rank as u64);
         edit_figures(&mut report, |figure| {

@@ -123,7 +123,7 @@ impl EpochStatus {
         let (position, is_repairing) = (control.position(), control.replica(replica).is_repairing());
         self.state.update(|state| {
             let is_over = state.is_set_aside && !is_repairing;
-            // A stand-in may be called to another replica's epoch, which is older than the one that it has been following.
+            // A replacement may be called to another replica's epoch, which is older than the one that it has been following.
             let is_newer = |known: &Epoch| match known.replica == epoch.replica {
                 true => epoch.version() > known.version() || (is_over && epoch.version() == known.version()),
                 false => {
@@ -137,7 +137,7 @@ impl EpochStatus {
             let at_work = state.epoch.as_ref().filter(|known| {
                 known.number == epoch.number && (known.members.contains(&self.member) || state.is_set_aside)
             });
-            // A stand-in begins with nothing, unless it has stopped with that very rank's share. The repair finds out
+            // A replacement begins with nothing, unless it has stopped with that very rank's share. The repair finds out
             // whether that is of any use.
             let rank = epoch.rank_of(&self.member);
             let has_share = state.term.can_refill && state.term.kept.is_some_and(|kept| Some(kept.rank) == rank);

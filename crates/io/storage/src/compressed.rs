@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Log, LogCopies, LogError, LogReader, LogSeat, Quota, RECORD_BYTES_MAX};
+use tidewater_host::{Entry, Log, LogCopies, LogError, LogReader, LogVoter, Quota, RECORD_BYTES_MAX};
 use tidewater_model::Position;
 use tidewater_model::format::Format;
 use zstd::bulk::{Compressor, Decompressor};
@@ -94,8 +94,8 @@ impl Log for CompressedLog {
         self.log.is_filling().await
     }
 
-    async fn seats(&self) -> Option<Vec<LogSeat>> {
-        self.log.seats().await
+    async fn voters(&self) -> Option<Vec<LogVoter>> {
+        self.log.voters().await
     }
 }
 

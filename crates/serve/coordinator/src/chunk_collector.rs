@@ -1,10 +1,10 @@
-//! Deleting what the update log keeps in the store: imports' chunks, and the records of a restore or from before a leap.
+//! Deleting what the update log keeps in the store: imports' chunks, and the records of a restore or from before a time jump.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::{Position, Record};
 use tidewater_protocol::control::{Chunks, ControlRecord, ControlState};
@@ -71,7 +71,7 @@ impl ChunkCollector {
         if ways.map(|way| way.starts[0] + 1).fold(trimmed, Position::min) > state.restored_cutoff() {
             garbage.extend(keys.iter().filter(|key| key.contains("/restored/")).map(String::as_str));
         }
-        let is_garbage = |key: &&str| control.read(|latest| BeforeLeaps(cluster).is_garbage(key, latest, trimmed));
+        let is_garbage = |key: &&str| control.read(|latest| BeforeTimeJumps(cluster).is_garbage(key, latest, trimmed));
         garbage.extend(keys.iter().map(String::as_str).filter(is_garbage));
         if let Err(error) = delete(host, &garbage).await {
             tracing::warn!("could not collect old imports: {error}");

@@ -14,8 +14,8 @@ use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin, identifying_key
 use crate::CoordinatorError;
 use crate::anchors::AnchorWatch;
 use crate::chunk_collector::ChunkCollector;
-use crate::leap_copier::make_way_for_trim;
 use crate::limits::garbage_collector::{COUNTED_MAX, DOWNTIME_MIN, HOLD_LEASE, RELISTING};
+use crate::time_jump_copier::make_way_for_trim;
 use crate::undo_points::PointKeeper;
 
 const DELETES_AT_ONCE: usize = 16;
@@ -126,10 +126,10 @@ impl<'a> GarbageCollector<'a> {
     /// Returns how long a log that is filling is kept after checkpoints hold it. Only an operator's own choice is worth
     /// stopping writes for.
     async fn hurry(&self, state: &ControlState, trim_after: Duration) -> Duration {
-        // The checkpoint from before the replicas last agreed gives way only at a meeting, and without writes none is called.
+        // The checkpoint from before the replicas last agreed gives way only at a consistency check, and without writes none is called.
         let point = state.replicas().iter().filter_map(ReplicaState::trim_point).min();
         if state.replicas().len() > 1 && state.reserved_checkpoints().any(|reserved| Some(reserved.cutoff) < point) {
-            drop(self.host.updates.append(Record::Meeting.encode()).await);
+            drop(self.host.updates.append(Record::ConsistencyCheck.encode()).await);
         }
         if state.supervision().is_some_and(|it| it.is_trim_after_given) { trim_after } else { Duration::ZERO }
     }

@@ -9,16 +9,15 @@ mod anchors;
 mod backoff;
 mod bucket_moves;
 mod chunk_collector;
+mod consistency_check_scheduler;
 mod diagnosis;
 mod event_times;
 mod failure_detector;
 mod fitness;
 mod garbage_collector;
 mod halts;
-mod leap_copier;
 mod limits;
 mod losses;
-mod meeting_scheduler;
 mod membership;
 mod outages;
 mod patience;
@@ -33,6 +32,7 @@ mod roster;
 mod service;
 mod settings;
 mod stuck_trials;
+mod time_jump_copier;
 mod undo_points;
 mod worker_pool;
 
@@ -63,9 +63,9 @@ use tidewater_protocol::term::{Amendment, Term};
 
 use crate::anchors::AnchorWatch;
 use crate::backoff::Backoff;
+use crate::consistency_check_scheduler::ConsistencyCheckScheduler;
 use crate::garbage_collector::GarbageCollector;
-use crate::limits::node::{COLLECTION_INTERVAL, MEETING_TICK, STATUS_INTERVAL, TICK, TRIAL_PAUSE};
-use crate::meeting_scheduler::MeetingScheduler;
+use crate::limits::node::{COLLECTION_INTERVAL, CONSISTENCY_CHECK_TICK, STATUS_INTERVAL, TICK, TRIAL_PAUSE};
 use crate::membership::{Decision, Membership};
 pub use crate::provenance::find_cluster_in_store;
 use crate::roster::Target;
@@ -292,9 +292,14 @@ impl Coordinator {
         let is_probing = || self.state.policy().supervision.repairs && self.is_active(control);
         let probing = Box::pin(prober::keep_probing(control, &self.state, is_probing));
         let deciding = race(deciding, async { Ok(probing.await) });
-        let meetings = &Mutex::default();
-        let deciding =
-            race(deciding, race(self.call_meetings(control, meetings), self.follow_meetings(control, meetings)));
+        let consistency_checks = &Mutex::default();
+        let deciding = race(
+            deciding,
+            race(
+                self.call_consistency_checks(control, consistency_checks),
+                self.follow_consistency_checks(control, consistency_checks),
+            ),
+        );
         let reporting =
             race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
         let anchoring = Box::pin(self.state.anchors().run(control, store)).err_into();
@@ -396,7 +401,7 @@ impl Coordinator {
                             epoch,
                             term,
                             replica,
-                            stand_ins = joining.len(),
+                            replacements = joining.len(),
                             "repairing an epoch: {reason}"
                         ),
                         None => tracing::info!(epoch, term, replica, "finishing a resize"),
@@ -418,7 +423,7 @@ impl Coordinator {
         }
     }
 
-    /// Whether a claim for this replica starts the whole cluster, so that numbers leap. That ends the other replicas'
+    /// Whether a claim for this replica starts the whole cluster, so that numbers jump. That ends the other replicas'
     /// epochs, so nothing must have happened since this coordinator started. `None` until it knows whether those run.
     fn is_start(&self, state: &ControlState, replica: usize, at_start: (u64, Declaration)) -> Option<bool> {
         let stopped = self.state.stopped(state);
@@ -461,38 +466,40 @@ impl Coordinator {
         }
     }
 
-    /// Calls meetings. They go to the update log, whose outages must not hold up anything else.
-    async fn call_meetings(
+    /// Calls consistency checks. They go to the update log, whose outages must not hold up anything else.
+    async fn call_consistency_checks(
         &self,
         control: &Control,
-        meetings: &Mutex<MeetingScheduler>,
+        consistency_checks: &Mutex<ConsistencyCheckScheduler>,
     ) -> Result<Infallible, CoordinatorError> {
         let runtime = &self.host.runtime;
         loop {
-            runtime.sleep(MEETING_TICK).await;
-            let is_due = |state: &_| meetings.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
+            runtime.sleep(CONSISTENCY_CHECK_TICK).await;
+            let is_due = |state: &_| {
+                consistency_checks.lock().is_consistency_check_due(state, &self.state.stopped(state), runtime.now())
+            };
             if self.state.policy().replicas > 1
                 && self.is_active(control)
                 && self.state.anchors().doubt(control).is_none()
                 && control.read(is_due)
             {
                 // After a failure the next attempt waits its turn too, since the record may have been logged.
-                let position = control.host().updates.append(Record::Meeting.encode()).await.unwrap_or(0);
-                meetings.lock().note_call(position, runtime.now());
+                let position = control.host().updates.append(Record::ConsistencyCheck.encode()).await.unwrap_or(0);
+                consistency_checks.lock().note_call(position, runtime.now());
             }
         }
     }
 
-    /// Logs what follows from the meetings: who is out of step, and that new programs are ready to be served.
-    async fn follow_meetings(
+    /// Logs what follows from the consistency checks: who is out of step, and that new programs are ready to be served.
+    async fn follow_consistency_checks(
         &self,
         control: &Control,
-        meetings: &Mutex<MeetingScheduler>,
+        consistency_checks: &Mutex<ConsistencyCheckScheduler>,
     ) -> Result<Infallible, CoordinatorError> {
         let mut refused = control.read(|state| state.refused_epochs().clone());
         let mut stuck_trials = StuckTrials::default();
         loop {
-            self.host.runtime.sleep(MEETING_TICK).await;
+            self.host.runtime.sleep(CONSISTENCY_CHECK_TICK).await;
             if self.state.policy().replicas == 1 || !self.is_active(control) {
                 continue;
             }
@@ -500,7 +507,8 @@ impl Coordinator {
                 for epoch in state.refused_epochs().iter().filter(|&&epoch| refused.insert(epoch)) {
                     tracing::error!(epoch, "the replicas' results differ, so readers are refusing this epoch");
                 }
-                let mut records = meetings.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
+                let mut records =
+                    consistency_checks.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
                 if state.served().trial.as_ref().is_some_and(|trial| trial.is_automatic) {
                     records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
                 }

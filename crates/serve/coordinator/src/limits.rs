@@ -78,9 +78,9 @@ pub(crate) mod garbage_collector {
     pub(crate) const HOLD_LEASE: Duration = Duration::from_secs(300);
 }
 
-pub(crate) mod leap_copier {
+pub(crate) mod time_jump_copier {
     pub(crate) const SEGMENT_BYTES: usize = 8 << 20;
-    /// One collection copies at most so many segments for a leap, so that its other work does not wait long.
+    /// One collection copies at most so many segments for a time jump, so that its other work does not wait long.
     pub(crate) const SEGMENTS_PER_RUN_MAX: usize = 16;
 }
 
@@ -100,7 +100,7 @@ pub(crate) mod node {
 
     pub(crate) const TICK: Duration = Duration::from_millis(50);
     pub(crate) const TRIAL_PAUSE: Duration = Duration::from_secs(1);
-    pub(crate) const MEETING_TICK: Duration = Duration::from_millis(100);
+    pub(crate) const CONSISTENCY_CHECK_TICK: Duration = Duration::from_millis(100);
     pub(crate) const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
     pub(crate) const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 }
@@ -121,14 +121,14 @@ pub(crate) mod stuck_trials {
     pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 }
 
-pub(crate) mod meeting_scheduler {
+pub(crate) mod consistency_check_scheduler {
     use super::Duration;
 
-    /// Results that change are compared this often. More meetings cost freshness, since each cuts a superstep short.
-    pub(crate) const MEETING_INTERVAL: Duration = Duration::from_secs(5);
-    /// The interval while a replica is at work and needs a meeting to show that it is in step.
+    /// Results that change are compared this often. More consistency checks cost freshness, since each cuts a superstep short.
+    pub(crate) const CONSISTENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+    /// The interval while a replica is at work and needs a consistency check to show that it is in step.
     pub(crate) const HURRIED_INTERVAL: Duration = Duration::from_millis(1500);
-    /// A replica is late if it reaches a meeting this long after the first serving replica.
+    /// A replica is late if it reaches a consistency check this long after the first serving replica.
     pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(1);
 }
 

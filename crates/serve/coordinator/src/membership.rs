@@ -295,7 +295,7 @@ impl Membership {
         let is_ready = |resizer: &Resizer| resizer.is_ready(now) && now >= self.resize_from;
         let Some(mut reason) = reason else {
             let Some(resizer) = resizer.filter(is_ready) else { return Decision::Wait };
-            // Stand-ins that are no longer needed are not worth a new epoch.
+            // Replacements that are no longer needed are not worth a new epoch.
             let has_surplus = !is_last_in_step && roster.has_surplus_over(&members);
             let release = has_surplus.then(|| resizer.begin(&members, "fewer workers are wanted")).flatten();
             let amendment = release.filter(|first| resizer.obstacle(first).is_none()).or_else(|| resizer.next_term());
@@ -413,7 +413,7 @@ impl Membership {
         let is_overtaken = patience::is_overtaken(pool, roster.members().len(), chosen.len(), taken);
         let is_recovering = is_recovering && (replica.is_repairing() || !is_overtaken);
         let is_due = self.have_gathered(pool, roster, chosen, is_recovering, now);
-        let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
+        let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer replacements" };
         (is_due && can_change && roster.has_room(chosen.len())).then(|| format!("{} workers {what}", chosen.len()))
     }
 
@@ -470,10 +470,10 @@ impl Membership {
         let since = self.offered_since(merit, now);
 
         let whole = roster.wanted().max(self.progress.most_members.saturating_sub(roster.retired()));
-        // With several replicas, stand-ins would be given back in yet another epoch when the stragglers come.
+        // With several replicas, replacements would be given back in yet another epoch when the stragglers come.
         let are_some_missing = chosen.len() < whole
             || roster.is_any_unexamined()
-            || (self.target.replicas > 1 && chosen.iter().any(|member| roster.is_stand_in(member)));
+            || (self.target.replicas > 1 && chosen.iter().any(|member| roster.is_replacement(member)));
         let wait = if are_some_missing {
             STRAGGLERS_WAIT
         } else if chosen.len() > whole {
@@ -568,8 +568,8 @@ impl Membership {
         }
         let wanted = roster.wanted();
         let is_whole = chosen.len() == wanted || chosen.len() == current.len().max(wanted);
-        let takes_stand_ins = chosen.iter().any(|member| roster.is_stand_in(member) && !current.contains(member));
-        if is_whole && !takes_stand_ins {
+        let takes_replacements = chosen.iter().any(|member| roster.is_replacement(member) && !current.contains(member));
+        if is_whole && !takes_replacements {
             return false;
         }
         // Hearing under half of the last epoch, this coordinator may be cut off, while another runs the cluster.

@@ -2,7 +2,7 @@
 //!
 //! A new coordinator's start changes the list. If that one is then switched off, the others have the settings that they
 //! always had, and ask for nothing. So a list is *abandoned* once no running one of it has it in its own settings. A wrong
-//! decision here costs one more change, and never a write: the log's seats do not go by this list.
+//! decision here costs one more change, and never a write: the log's voters do not go by this list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

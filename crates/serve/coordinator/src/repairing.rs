@@ -1,7 +1,7 @@
 //! Whether an epoch that has lost workers can go on without them, and who refills their ranks. If the survivors find
 //! that it cannot after all, they give it up, so a wrong decision here costs time and never an answer.
 //!
-//! A stand-in loads one share, and leaves every vertex where it was. To share a rank out instead costs the survivors
+//! A replacement loads one share, and leaves every vertex where it was. To share a rank out instead costs the survivors
 //! memory and the placement. So a worker that may be restarting is given a moment. `journal/ordering-refills.md` has the reasons.
 
 use std::time::Duration;
@@ -30,7 +30,7 @@ const LOST_LEADERS_MAX: Rank = 256;
 pub(crate) enum Plan {
     /// None is lost, or the epoch has to end anyway.
     Nothing,
-    /// Stand-ins may be about to turn up.
+    /// Replacements may be about to turn up.
     Wait,
     Repair(Repair),
     /// Why only a new epoch can go on without them.
@@ -141,9 +141,9 @@ impl<'a> Repairer<'a> {
             None => Plan::Nothing,
             Some(_) if !epoch.members.iter().all(|it| pool.detector().is_responsive(&it.name, now)) => Plan::Wait,
             Some((_, reason)) if self.is_silence_over() => {
-                let (vacated, stand_ins) = self.assign(&[]);
+                let (vacated, replacements) = self.assign(&[]);
                 let have_all_graphs = pool.troubles(self.replica).all(|(member, _)| self.is_holding_on(member));
-                match Amendment::repair(epoch, vacated, stand_ins, &format!("{reason}, but all are back")) {
+                match Amendment::repair(epoch, vacated, replacements, &format!("{reason}, but all are back")) {
                     Some(amendment) if have_all_graphs => {
                         Plan::Repair(Repair { amendment, lost: Vec::new(), failure: Failure::Absence })
                     }
@@ -161,9 +161,9 @@ impl<'a> Repairer<'a> {
         if lost.len() * 2 > epoch.members.len() || !have_survivors_graphs {
             return Plan::Nothing;
         }
-        let (vacated, stand_ins) = self.assign(&lost);
+        let (vacated, replacements) = self.assign(&lost);
         let is_emptied = |rank: &Rank| vacated.contains(rank) && self.has_share(*rank);
-        let workers = epoch.members.len() - vacated.len() + stand_ins.len();
+        let workers = epoch.members.len() - vacated.len() + replacements.len();
         let role = state.next_role(epoch.replica, false);
 
         // Until a term has completed a superstep, tails are where an earlier one put them, which only the workers know.
@@ -182,7 +182,7 @@ impl<'a> Repairer<'a> {
         } else if role.is_some_and(|role| role.settings != epoch.settings || role.is_shadow) {
             "new settings are waiting for a new epoch"
         } else {
-            match Amendment::repair(epoch, vacated, stand_ins, reason) {
+            match Amendment::repair(epoch, vacated, replacements, reason) {
                 Some(amendment) => return Plan::Repair(Repair { amendment, lost, failure }),
                 // Two that were lost together may have been missed a moment apart.
                 None if is_holder_emptied => NO_TAIL,
@@ -191,36 +191,36 @@ impl<'a> Repairer<'a> {
         })
     }
 
-    /// The ranks to vacate, and the stand-ins for the first of them. A worker that is back gets its own rank, whose share
+    /// The ranks to vacate, and the replacements for the first of them. A worker that is back gets its own rank, whose share
     /// may be on its disk, and one that is refilling a rank goes on with that.
     fn assign(&self, lost: &[Member]) -> (Vec<Rank>, Vec<Member>) {
         let Self { replica, epoch, .. } = *self;
         let is_vacated = |&rank: &Rank| lost.contains(epoch.member(rank)) || replica.is_joining(epoch.member(rank));
-        let (mut refilled, mut stand_ins) = (Vec::new(), Vec::new());
+        let (mut refilled, mut replacements) = (Vec::new(), Vec::new());
         let mut open = Vec::from_iter(epoch.ranks().filter(is_vacated));
         let has_share = |rank: Rank| self.has_share(rank) && !epoch.is_draining(rank);
-        let mut offered = self.roster.stand_ins(lost);
+        let mut offered = self.roster.replacements(lost);
         for rank in open.clone().into_iter().filter(|&rank| has_share(rank)) {
             let former = epoch.member(rank);
             let own = offered.iter().position(|it| it.name == former.name).map(|place| offered.remove(place));
-            if let Some(stand_in) = own.or_else(|| (!lost.contains(former)).then(|| former.clone())) {
+            if let Some(replacement) = own.or_else(|| (!lost.contains(former)).then(|| former.clone())) {
                 refilled.push(rank);
-                stand_ins.push(stand_in);
+                replacements.push(replacement);
             }
         }
         let others = Vec::from_iter(open.iter().copied().filter(|&it| has_share(it) && !refilled.contains(&it)));
-        for (rank, stand_in) in others.into_iter().zip(offered) {
+        for (rank, replacement) in others.into_iter().zip(offered) {
             refilled.push(rank);
-            stand_ins.push(stand_in);
+            replacements.push(replacement);
         }
         open.retain(|rank| !refilled.contains(rank));
-        ([refilled, open].concat(), stand_ins)
+        ([refilled, open].concat(), replacements)
     }
 
     /// Whether the lost workers may yet come back, and spare the survivors a share. A machine's workers come back a moment
     /// apart, and should not take up a part of a spare machine meanwhile.
     fn is_worth_waiting(&self, Repair { amendment, lost, .. }: &Repair, waited: Duration) -> bool {
-        let is_back = |member: &&Member| amendment.joining.iter().any(|stand_in| stand_in.name == member.name);
+        let is_back = |member: &&Member| amendment.joining.iter().any(|replacement| replacement.name == member.name);
         let back = Vec::from_iter(lost.iter().filter(is_back));
         let is_short = amendment.joining.len() < amendment.vacated.len();
         let has_just_come = |member: &&Member| {

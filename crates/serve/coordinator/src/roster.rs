@@ -1,6 +1,6 @@
 //! Who would be in a replica's next epoch, and whether they could hold the graph.
 //!
-//! A replica takes all of its own workers that are well. *Stand-ins* make up the number: spares, and failing those,
+//! A replica takes all of its own workers that are well. *Replacements* make up the number: spares, and failing those,
 //! workers that it *borrows* from a replica in which a spare has taken their place.
 
 use std::cmp::Reverse;
@@ -29,7 +29,7 @@ pub(crate) struct Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Merit {
     workers: usize,
-    /// Stand-ins in another replica's zone, which were a last resort.
+    /// Replacements in another replica's zone, which were a last resort.
     intruders: Reverse<usize>,
     /// Operators upgrade a replica by its own machines, so a borrowed one is given back as soon as it can be.
     borrowed: Reverse<usize>,
@@ -121,13 +121,13 @@ impl<'a> Roster<'a> {
     ///
     /// The loss of a zone should harm one replica. So those of the replica's own zones come first, and none comes from a
     /// zone that only another replica uses.
-    pub(crate) fn stand_ins(&self, lost: &[Member]) -> Vec<Member> {
+    pub(crate) fn replacements(&self, lost: &[Member]) -> Vec<Member> {
         let (own, occupied) = (zones(self.members()), zones(self.members_of_others()));
         let is_own = |zone: &str| own.contains(zone);
         let is_free = |zone: &str| is_own(zone) || !occupied.contains(zone);
         let at_least = |fitness| {
             let allowed: [&dyn Fn(&str) -> bool; 2] = [&is_own, &is_free];
-            allowed.map(|is_allowed| self.stand_ins_from(is_allowed, fitness, lost)).concat()
+            allowed.map(|is_allowed| self.replacements_from(is_allowed, fitness, lost)).concat()
         };
         let once = |members: Vec<Member>| {
             let mut seen = BTreeSet::new();
@@ -140,7 +140,12 @@ impl<'a> Roster<'a> {
         }
     }
 
-    fn stand_ins_from(&self, is_zone_allowed: &dyn Fn(&str) -> bool, fitness: Fitness, lost: &[Member]) -> Vec<Member> {
+    fn replacements_from(
+        &self,
+        is_zone_allowed: &dyn Fn(&str) -> bool,
+        fitness: Fitness,
+        lost: &[Member],
+    ) -> Vec<Member> {
         let (detector, replica) = (self.pool.detector(), self.state.replica(self.pool.replica()));
         let is_survivor = |it: &&Heartbeat| self.members().contains(&it.member) && !lost.contains(&it.member);
         let survivors = Vec::from_iter(detector.known().filter(is_survivor));
@@ -224,16 +229,16 @@ impl<'a> Roster<'a> {
         self.pool.troubles(self.state.replica(self.pool.replica())).any(|(member, _)| !is_holding_on(&member.name))
     }
 
-    /// Whether the present epoch has more stand-ins than it needs, and `chosen` would do.
+    /// Whether the present epoch has more replacements than it needs, and `chosen` would do.
     pub(crate) fn has_surplus_over(&self, chosen: &[Member]) -> bool {
         (self.wanted()..self.members().len()).contains(&chosen.len())
             && self.has_room(chosen.len())
-            && self.members().iter().all(|member| self.is_stand_in(member) || chosen.contains(member))
+            && self.members().iter().all(|member| self.is_replacement(member) || chosen.contains(member))
     }
 
     pub(crate) fn merit(&self, members: &[Member]) -> Merit {
         let is_on_loan = |member: &&Member| match self.tries_release() {
-            true => self.is_stand_in(member),
+            true => self.is_replacement(member),
             false => self.is_borrowed(member, self.pool.replica()),
         };
         let borrowed = members.iter().filter(is_on_loan).count();
@@ -244,19 +249,19 @@ impl<'a> Roster<'a> {
 
     /// How many of these are in a zone that another replica works in, and that none of this one's own workers is in.
     fn intruders(&self, members: &[Member]) -> usize {
-        let own = self.pool.detector().known().map(|it| &it.member).filter(|member| !self.is_stand_in(member));
+        let own = self.pool.detector().known().map(|it| &it.member).filter(|member| !self.is_replacement(member));
         let foreign = &zones(self.members_of_others()) - &zones(own);
         members.iter().filter(|member| member.zone.as_deref().is_some_and(|zone| foreign.contains(zone))).count()
     }
 
-    pub(crate) fn is_stand_in(&self, member: &Member) -> bool {
+    pub(crate) fn is_replacement(&self, member: &Member) -> bool {
         self.own_replica(member) != Some(self.pool.replica())
     }
 
     /// Whether one of the replica's own workers is heard, but has yet to finish its first checks.
     pub(crate) fn is_any_unexamined(&self) -> bool {
         let mut heard = self.pool.detector().responsive(self.now).map(|heartbeat| &heartbeat.member);
-        heard.any(|member| !self.is_stand_in(member) && !self.pool.is_examined(member))
+        heard.any(|member| !self.is_replacement(member) && !self.pool.is_examined(member))
     }
 
     /// The loss of a zone should harm one replica. So a replica keeps to the zones of its own workers and those that no
@@ -275,11 +280,11 @@ impl<'a> Roster<'a> {
         let occupied = zones(self.members_of_others());
         let at_work = names(self.members());
         let rank = |chosen: &Vec<Member>| {
-            let own = chosen.iter().filter(|member| !self.is_stand_in(member)).count();
+            let own = chosen.iter().filter(|member| !self.is_replacement(member)).count();
             let staying = chosen.iter().filter(|member| at_work.contains(&*member.name)).count();
             (chosen.len(), own, Reverse(zones(chosen).len()), zones(chosen).is_disjoint(&occupied), staying)
         };
-        let own = zones(members().filter(|member| !self.is_stand_in(member)));
+        let own = zones(members().filter(|member| !self.is_replacement(member)));
         let confined = all
             .iter()
             .map(|&zone| within(&BTreeSet::from([zone])))
@@ -304,7 +309,7 @@ impl<'a> Roster<'a> {
         let choices =
             builds.into_iter().map(|build| self.fill(eligible.iter().copied().filter(|it| it.build == build)));
         let rank = |chosen: &Vec<Member>| {
-            let own = chosen.iter().filter(|member| !self.is_stand_in(member)).count();
+            let own = chosen.iter().filter(|member| !self.is_replacement(member)).count();
             (chosen.len(), own, self.members().iter().any(|member| chosen.contains(member)))
         };
         choices.max_by(|one, other| rank(one).cmp(&rank(other))).unwrap_or_default()
@@ -314,23 +319,24 @@ impl<'a> Roster<'a> {
         let elsewhere = Vec::from_iter(self.members_of_others());
         let taken = names(elsewhere.iter().copied());
         let candidates = eligible.map(|heartbeat| &heartbeat.member).filter(|member| !taken.contains(&*member.name));
-        let (mut stand_ins, mut chosen): (Vec<_>, Vec<_>) = candidates.partition(|member| self.is_stand_in(member));
+        let (mut replacements, mut chosen): (Vec<_>, Vec<_>) =
+            candidates.partition(|member| self.is_replacement(member));
 
         // One failure should harm one replica. So a machine that works for another is left to it, unless it is shared
         // already, or the operator has started workers for both on it.
         let in_use = machines(self.members());
         let occupied = &machines(elsewhere.iter().copied()) - &in_use;
-        let lent = &machines(elsewhere.iter().copied().filter(|member| !self.is_stand_in(member))) - &in_use;
+        let lent = &machines(elsewhere.iter().copied().filter(|member| !self.is_replacement(member))) - &in_use;
         chosen.retain(|member| !lent.contains(&*member.machine));
         let at_work = names(self.members());
         let lenders = Vec::from_iter((0..self.target.replicas).filter(|&other| self.may_lend(other)));
-        stand_ins.retain(|member| {
+        replacements.retain(|member| {
             let is_offered = self.own_replica(member).is_none_or(|lender| lenders.contains(&lender));
             at_work.contains(&*member.name)
                 || (is_offered && !self.tries_release() && !occupied.contains(&*member.machine))
         });
 
-        // A stand-in that a repair has made the leader keeps its place, since it could leave only with a new epoch.
+        // A replacement that a repair has made the leader keeps its place, since it could leave only with a new epoch.
         // If that repair fails, it has nothing, and the worker that it stands in for may be back with the share on its disk.
         let replica = self.state.replica(self.pool.replica());
         let epoch = replica.epoch.as_ref();
@@ -338,7 +344,7 @@ impl<'a> Roster<'a> {
             || self.members().iter().any(|member| self.pool.detector().has_restarted(member));
         let leader = epoch.filter(|epoch| epoch.term.last_repair > 0).map(|epoch| epoch.member(epoch.leader()));
         let leader = leader.filter(|leader| !(is_failing && replica.is_joining(leader)));
-        if let Some(leader) = stand_ins.extract_if(.., |member| Some(*member) == leader).next() {
+        if let Some(leader) = replacements.extract_if(.., |member| Some(*member) == leader).next() {
             if chosen.len() >= self.wanted()
                 && let Some(idle) = chosen.iter().rposition(|member| !at_work.contains(&*member.name))
             {
@@ -347,37 +353,39 @@ impl<'a> Roster<'a> {
             chosen.push(leader);
         }
 
-        self.rank_stand_ins(&mut stand_ins);
-        // A retirement that has to wait does not yet lower the number that stand-ins make up.
-        let kept = chosen.iter().chain(&stand_ins).filter(|it| self.state.orders().retired.contains(&it.name)).count();
-        chosen.extend(stand_ins.into_iter().take((self.wanted() + kept).saturating_sub(chosen.len())));
+        self.rank_replacements(&mut replacements);
+        // A retirement that has to wait does not yet lower the number that replacements make up.
+        let kept =
+            chosen.iter().chain(&replacements).filter(|it| self.state.orders().retired.contains(&it.name)).count();
+        chosen.extend(replacements.into_iter().take((self.wanted() + kept).saturating_sub(chosen.len())));
         side_by_side(chosen)
     }
 
     /// Whether the replica is on trial with the served programs, so that what is tried is the build of its own workers.
-    /// A stand-in would pass that trial with the old build.
+    /// A replacement would pass that trial with the old build.
     fn tries_release(&self) -> bool {
         let served = self.state.served();
         served.trial.as_ref().is_some_and(|it| it.replica == self.pool.replica() && it.programs == served.programs)
     }
 
     /// Spares come before borrowed workers, and those that are at work already before the rest.
-    fn rank_stand_ins(&self, stand_ins: &mut [&Member]) {
+    fn rank_replacements(&self, replacements: &mut [&Member]) {
         let mut counts: Map<&str, usize> = Map::default();
         if self.target.replicas == 1 {
             // Each has a partition to fetch, so they are drawn from as many machines as there are.
-            stand_ins
+            replacements
                 .sort_by_cached_key(|member| *counts.entry(&member.machine).and_modify(|it| *it += 1).or_default());
         } else {
             // They are drawn from as few machines as will do, which leaves the other machines to the other replicas.
-            stand_ins.iter().for_each(|member| *counts.entry(&member.machine).or_default() += 1);
+            replacements.iter().for_each(|member| *counts.entry(&member.machine).or_default() += 1);
             let in_use = machines(self.members());
-            stand_ins.sort_by_key(|member| {
+            replacements.sort_by_key(|member| {
                 (!in_use.contains(&*member.machine), Reverse(counts[&*member.machine]), &member.machine)
             });
         }
         let at_work = names(self.members());
-        stand_ins.sort_by_cached_key(|member| (self.own_replica(member).is_some(), !at_work.contains(&*member.name)));
+        replacements
+            .sort_by_cached_key(|member| (self.own_replica(member).is_some(), !at_work.contains(&*member.name)));
     }
 
     /// Whether a replica has all the workers that it wants, with none borrowed, and so can do without its idle ones.

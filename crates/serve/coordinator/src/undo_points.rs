@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_model::{Position, Record, SourceChange, Time};
 use tidewater_protocol::control::{ControlRecord, ControlState, PointChange};
 
@@ -35,11 +35,11 @@ impl PointKeeper {
         let Some(cluster) = control.read(|state| state.cluster().filter(|_| !state.undo_points().is_empty())) else {
             return Ok(());
         };
-        let (host, copy) = (control.host(), BeforeLeaps(cluster));
+        let (host, copy) = (control.host(), BeforeTimeJumps(cluster));
         let Ok(keys) = copy.keys(&*host.store).await else { return Ok(()) };
         let due = |state: &ControlState, must_give_way| {
             let oldest = state.undo_points().iter().find(|point| point.closed_at.is_none())?;
-            state.due_point_change(BeforeLeaps::bytes_after(&keys, oldest.cutoff()), must_give_way)
+            state.due_point_change(BeforeTimeJumps::bytes_after(&keys, oldest.cutoff()), must_give_way)
         };
         while let Some(change) = control.read(|state| due(state, std::mem::take(&mut must_give_way))) {
             control.propose(&ControlRecord::UndoPoints(change)).await?;

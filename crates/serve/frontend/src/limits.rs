@@ -46,9 +46,9 @@ pub(crate) mod read_common_floor {
 pub(crate) mod read_comparison {
     use super::Duration;
 
-    /// Long enough for both leaders to have the request before the meeting is called.
+    /// Long enough for both leaders to have the request before the consistency check is called.
     pub(crate) const CALL_PAUSE: Duration = Duration::from_millis(500);
-    /// Each attempt fails if one of the two was still short of an earlier meeting.
+    /// Each attempt fails if one of the two was still short of an earlier consistency check.
     pub(crate) const ATTEMPTS_MAX: usize = 5;
     pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 }

@@ -282,9 +282,9 @@ impl Control {
         }
     }
 
-    /// Stops keeping the graphs from before leaps of stream time.
+    /// Stops keeping the graphs from before jumps of stream time.
     pub async fn forget_leaps(&self) -> Result<(), ControlError> {
-        for record in self.read(ControlState::ending_leap_holds) {
+        for record in self.read(ControlState::ending_time_jump_holds) {
             self.propose_order(&record).await?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! What the store is told of the logs' contents, so that logs which have gone back on most seats at once are found out.
+//! What the store is told of the logs' contents, so that logs which have gone back on most voters at once are found out.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewater_graph::IdIndex;
 use tidewater_host::Runtime;
-use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
+use tidewater_model::time_jump::{WAITING_CALLS_MAX, stride};
 use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, MarkNote, Record, SourceChange, Time, Window};
 use tidewater_placement::LoadReport;
 use tidewater_programs::Schema;

@@ -84,7 +84,7 @@ pub struct CoordinatorClock {
 pub struct Standing {
     /// None count while it could claim no epoch for them.
     pub workers_heard: usize,
-    /// Only meetings and the collection of chunks need the update log, so this comes second.
+    /// Only consistency checks and the collection of chunks need the update log, so this comes second.
     pub appends_updates: bool,
     /// Whether it reaches the store, without which it collects nothing.
     pub can_collect: bool,
@@ -291,7 +291,7 @@ requests! {
         /// The scores of those buckets, or of the first that have `limit` between them, and their completed superstep.
         /// `None` as for `Vertices`.
         Scores { proof: Proof, buckets: BucketSet, limit: u64 } -> Option<(Superstep, BucketScores)>;
-        /// An object of a checkpoint, if it is in its cache. Stand-ins and the holders of tails ask for those.
+        /// An object of a checkpoint, if it is in its cache. Replacements and the holders of tails ask for those.
         Cached { key: String } -> Option<bytes::Bytes>;
     }
 }

@@ -5,7 +5,7 @@ use tidewater_host::{Log, LogError};
 use tidewater_model::Position;
 use tidewater_model::hash::checksum;
 
-/// A record that no other log is likely to have in the same place. A meeting would not do, since all are alike.
+/// A record that no other log is likely to have in the same place. A consistency check would not do, since all are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct RecordId {

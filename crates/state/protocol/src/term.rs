@@ -1,7 +1,7 @@
 //! The terms of an epoch. Its workers and its homes change from one term to the next, and nothing is loaded again.
 //!
 //! Ranks never shift, since every mirror and every directory entry names one. A worker that leaves makes its rank
-//! *vacant*, and the next worker to join takes that, unless it is below the leader's. In a repair a stand-in may take a
+//! *vacant*, and the next worker to join takes that, unless it is below the leader's. In a repair a replacement may take a
 //! lost worker's rank at once, and *refills* it.
 
 use std::collections::BTreeMap;
@@ -67,7 +67,7 @@ pub struct Amendment {
     pub moves: Vec<BucketRun>,
     /// The new [`Term::resizing`].
     pub resizing: Option<String>,
-    /// Whether the old term ends at once, wherever its workers are. A vacated rank's vertices go to its stand-in, or
+    /// Whether the old term ends at once, wherever its workers are. A vacated rank's vertices go to its replacement, or
     /// else to the survivors.
     pub is_repair: bool,
 }
@@ -79,7 +79,7 @@ impl Amendment {
         Self { epoch: epoch.number, term: epoch.term.number + 1, resizing, ..Self::default() }
     }
 
-    /// One that repairs the loss of these ranks, of which the `stand_ins` refill the first, with their buckets. A bucket
+    /// One that repairs the loss of these ranks, of which the `replacements` refill the first, with their buckets. A bucket
     /// that has lost a holder for good has the other as its home, and gets a new backup. `None` if some bucket has no
     /// holder that survives, or the workers could not make a term.
     ///
@@ -96,9 +96,9 @@ impl Amendment {
     /// let refilled = Amendment::repair(&epoch, vec![0, 1], spares, "a is lost").unwrap().apply_to(&epoch).unwrap();
     /// assert_eq!((&*refilled.member(0).machine, refilled.buckets()), ("c", epoch.buckets()));
     /// ```
-    pub fn repair(epoch: &Epoch, lost: Vec<Rank>, stand_ins: Vec<Member>, reason: &str) -> Option<Self> {
+    pub fn repair(epoch: &Epoch, lost: Vec<Rank>, replacements: Vec<Member>, reason: &str) -> Option<Self> {
         let resizing = Some(reason.into());
-        let mut repair = Self { vacated: lost, joining: stand_ins, resizing, is_repair: true, ..Self::after(epoch) };
+        let mut repair = Self { vacated: lost, joining: replacements, resizing, is_repair: true, ..Self::after(epoch) };
         let repaired = repair.apply_unchecked(epoch)?;
         let backups = BTreeMap::from_iter(repaired.ranks().map(|home| (home, repaired.backup(home))));
         let distance = |home: Rank, backup: Option<Rank>| {
@@ -112,7 +112,7 @@ impl Amendment {
             } else if holders.ranks().any(|rank| repair.vacated.contains(&rank))
                 && distance(holders.home, holders.backup) < distance(holders.home, backups[&holders.home])
             {
-                // A stand-in may be on the machine, or in the zone, of the other holder.
+                // A replacement may be on the machine, or in the zone, of the other holder.
                 repair
                     .moves
                     .push(BucketRun { buckets, holders: Holders { backup: backups[&holders.home], ..holders } });
@@ -121,7 +121,7 @@ impl Amendment {
         repair.apply_to(epoch).map(|_| repair)
     }
 
-    /// The lost ranks that stand-ins take, in the order of `joining`.
+    /// The lost ranks that replacements take, in the order of `joining`.
     pub fn refilled(&self) -> &[Rank] {
         if self.is_repair { &self.vacated[..self.joining.len().min(self.vacated.len())] } else { &[] }
     }
@@ -159,14 +159,14 @@ impl Amendment {
             return None;
         }
         let stays = |rank: Rank| epoch.has_rank(rank) && !self.vacated.contains(&rank);
-        let stand_ins = BTreeMap::from_iter(self.refilled().iter().zip(&self.joining));
+        let replacements = BTreeMap::from_iter(self.refilled().iter().zip(&self.joining));
         let mut joining = self.joining.iter().skip(self.refilled().len());
         let mut by_rank = vec![None; epoch.leader()];
         by_rank.extend((epoch.leader()..epoch.rank_count()).map(|rank| {
             if stays(rank) {
                 Some(epoch.member(rank))
             } else {
-                stand_ins.get(&rank).copied().or_else(|| joining.next())
+                replacements.get(&rank).copied().or_else(|| joining.next())
             }
         }));
         by_rank.extend(joining.map(Some));
@@ -232,10 +232,11 @@ mod tests {
     }
 
     #[test]
-    fn stand_ins_take_the_ranks_that_are_named_first_and_the_survivors_share_the_rest() {
+    fn replacements_take_the_ranks_that_are_named_first_and_the_survivors_share_the_rest() {
         let machines = |epoch: &Epoch| String::from_iter(epoch.ranks().map(|rank| &*epoch.member(rank).machine));
-        let repair = |epoch: &Epoch, lost: &[Rank], stand_ins: &str| {
-            Amendment::repair(epoch, lost.to_vec(), Epoch::on_machines(stand_ins.chars()).members, "")?.apply_to(epoch)
+        let repair = |epoch: &Epoch, lost: &[Rank], replacements: &str| {
+            Amendment::repair(epoch, lost.to_vec(), Epoch::on_machines(replacements.chars()).members, "")?
+                .apply_to(epoch)
         };
         let first = Epoch::on_machines("abcdef".chars());
         let shared = repair(&first, &[1], "").unwrap();
@@ -248,11 +249,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stand_in_never_leaves_both_copies_of_a_bucket_on_its_machine() {
+    fn a_replacement_never_leaves_both_copies_of_a_bucket_on_its_machine() {
         let first = Epoch::on_machines("abc".chars());
         for machine in ["a", "c"] {
-            let stand_in = Member { name: "spare".into(), machine: machine.into(), ..first.members[1].clone() };
-            let next = Amendment::repair(&first, vec![1], vec![stand_in], "").unwrap().apply_to(&first).unwrap();
+            let replacement = Member { name: "spare".into(), machine: machine.into(), ..first.members[1].clone() };
+            let next = Amendment::repair(&first, vec![1], vec![replacement], "").unwrap().apply_to(&first).unwrap();
             for BucketRun { holders: Holders { home, backup }, .. } in next.buckets().runs() {
                 assert_ne!(next.member(home).machine, next.member(backup.unwrap()).machine);
             }

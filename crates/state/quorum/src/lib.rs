@@ -34,6 +34,6 @@ pub use client::Client;
 pub use config::{Admit, Config, Proposal, admit_while_there_is_room};
 pub use offline::{SeatReader, SeatWriter, Seating};
 pub use rules::Standing;
-pub use status::{Room, SeatStatus, Status};
+pub use status::{Room, Status, VoterStatus};
 pub use voter::Voter;
 pub use wire::is_for_voter;

@@ -45,12 +45,12 @@ pub struct Status {
     /// Why it refuses updates, if it leads.
     pub refusal: Option<String>,
     /// Every seat as this voter sees it, its own too. It is empty while the voter cannot use its disk.
-    pub peers: Vec<SeatStatus>,
+    pub peers: Vec<VoterStatus>,
 }
 
 /// One seat, as some voter sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SeatStatus {
+pub struct VoterStatus {
     /// Where it was last heard from, or is looked for.
     pub address: Address,
     /// Its zone.

@@ -44,7 +44,7 @@ impl Voter {
         seed: u64,
     ) -> Self {
         let seats = config.seats.len();
-        assert!(seats % 2 == 1 && seats <= SEATS_MAX && config.seat < seats, "seat {} of {seats}", config.seat);
+        assert!(seats % 2 == 1 && seats <= SEATS_MAX && config.seat < seats, "voter {} of {seats}", config.seat);
         let config = Arc::new(config);
         let groups = PerLog::from_fn(|log| {
             Arc::new(Group::new(config.clone(), log, runtime.clone(), network.clone(), disk.clone()))

@@ -70,7 +70,7 @@ impl Sources {
             Record::Batch(batch) => return Ok(self.admit_batch(position, &batch, 0, |_, _| ())),
             Record::Bulk(chunk) => return Ok(self.admit_chunk(&chunk).1),
             Record::Source(change) => self.apply(position, change),
-            Record::Advance(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => {}
+            Record::Advance(_) | Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
         }
         Ok(Tally::default())
     }
@@ -107,16 +107,16 @@ impl Sources {
             let (source, time) = (usize::from(update.source), update.change.call_time()?);
             let is_new = || self.repeats_among(&batch.sources[source], &(update.seq..=update.seq)).is_empty();
             (!is_file[source] && self.supply.is_held([time; 2]) && is_new())
-                .then(|| self.meeting([time; 2], Some(index)))?
+                .then(|| self.consistency_check([time; 2], Some(index)))?
         })
     }
 
     fn file_met_by_chunk(&self, chunk: &BulkChunk, span: [Time; 2]) -> Option<Void> {
         let seqs = seqs_of(chunk).filter(|_| !self.imports.brings_a_file(&chunk.source))?;
-        (self.repeats_among(&chunk.source, &seqs) != [seqs]).then(|| self.meeting(span, None))?
+        (self.repeats_among(&chunk.source, &seqs) != [seqs]).then(|| self.consistency_check(span, None))?
     }
 
-    fn meeting(&self, times: [Time; 2], index: Option<usize>) -> Option<Void> {
+    fn consistency_check(&self, times: [Time; 2], index: Option<usize>) -> Option<Void> {
         let (source, span) = self.supply.holder(times)?;
         Some(Void::MeetsFile { index, name: self.imports.name_of(source), span })
     }

@@ -12,7 +12,7 @@ pub struct Arguments {
     /// `now`, a time such as 2026-03-31T23:59:59Z, or a day such as 2026-04-01, which means its beginning in UTC
     #[arg(value_name = "DATE|now")]
     until: Until,
-    /// Also free the graphs that an earlier release has kept from before leaps of stream time
+    /// Also free the graphs that an earlier release has kept from before jumps of stream time
     #[arg(long)]
     forget_leaps: bool,
     #[command(flatten)]

@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The country by which the source of a search is read [default: the gateways', in the settings file]
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
     region: Option<settings::Written<Numbering>>,
-    /// If too few seats are left to confirm this one's disk, take it as it is, though it may lack acknowledged writes
+    /// If too few voters are left to confirm this one's disk, take it as it is, though it may lack acknowledged writes
     ///
     /// Give it for one start only, to every coordinator. The longest of their logs then counts.
     #[arg(long)]
@@ -52,7 +52,7 @@ pub struct Arguments {
     /// Let `tidewater convert` write this coordinator's copy of the log, and do nothing else
     #[arg(long)]
     await_conversion: bool,
-    /// Take the seat along if the rest fails. That suits `up`, which then ends the whole cluster and says why
+    /// Take the voter along if the rest fails. That suits `up`, which then ends the whole cluster and says why
     #[arg(long, hide = true)]
     end_on_failure: bool,
 }
@@ -163,7 +163,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         if !keeps_seat {
             return error;
         }
-        // The others may need this seat for every write, and so may whoever mends the cause.
+        // The others may need this voter for every write, and so may whoever mends the cause.
         tracing::error!("{error:#}. Until it is restarted, this coordinator only keeps its copy of the log");
         service.pass_to(None);
         idleness.update(|why| *why = Some(format!("it only keeps its copy of the log: {error:#}")));
@@ -172,7 +172,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let serving = async {
         match (&seat, server) {
             (Some(seat), _) => race(seat.found_if_new(&host), seat.report_trouble()).await,
-            (None, server) => server.expect("only a seat takes it").serve(service.clone()).await,
+            (None, server) => server.expect("only a voter takes it").serve(service.clone()).await,
         }
     };
     let hosting = async {
@@ -243,7 +243,7 @@ async fn open_disk(dir: &Path) -> Result<CoordinatorFolder> {
     opened.with_context(|| format!("another process uses {}; give each coordinator its own --dir", path.display()))
 }
 
-/// What comes to a coordinator's port and is not for its seat.
+/// What comes to a coordinator's port and is not for its voter.
 #[derive(Default)]
 struct Port(Watched<Option<Arc<dyn Service>>>);
 

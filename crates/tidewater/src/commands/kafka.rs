@@ -13,7 +13,7 @@ use tidewater_process::supervisor::stop_requested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A broker cannot hand over while the controllers are down, and is then killed.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -116,14 +116,14 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
             bail!("Kafka ended ({status}); see kafka.log and stderr.log in {}", node.folder.display());
         }
     }
-    hand_over(&mut process).await
+    shut_down(&mut process).await
 }
 
 /// A broker that is killed stalls writes until the controllers miss it, which takes seconds.
-async fn hand_over(process: &mut Process) -> Result<()> {
+async fn shut_down(process: &mut Process) -> Result<()> {
     process.ask_to_stop()?;
     let began = Instant::now();
-    while process.ended()?.is_none() && began.elapsed() < HANDOVER_LIMIT {
+    while process.ended()?.is_none() && began.elapsed() < SHUTDOWN_LIMIT {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())

@@ -38,7 +38,7 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let logs = node::connect_to_new_logs(&settings).await?;
     let control = &logs.control;
     ensure_unused(control, &backup).await?;
-    // Coordinators that keep unused logs are not the old cluster's, and without its seats that acknowledges nothing.
+    // Coordinators that keep unused logs are not the old cluster's, and without its voters that acknowledges nothing.
     if is_in_folder {
         ensure_old_cluster_is_stopped(control, &settings).await?;
     }

@@ -10,7 +10,7 @@ use tidewater_protocol::results::PIN_LEASE;
 use tokio::time::{Instant, timeout_at};
 
 /// How long it waits for a worker that is giving up no vertices.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(600);
+const DRAIN_LIMIT: Duration = Duration::from_secs(600);
 /// A coordinator that has just started does not list a worker that is paused. Its pins lapse within this time.
 const LISTING_LIMIT: Duration = PIN_LEASE;
 /// A wait for readers is explained once it has lasted this long.
@@ -36,7 +36,7 @@ pub async fn run(Arguments { worker, undo, output, connection }: Arguments) -> R
     if undo {
         return output.print(&orders, |_| format!("{worker} may work again."));
     }
-    let client = client.with_patience(HANDOVER_LIMIT);
+    let client = client.with_patience(DRAIN_LIMIT);
     let left = departure(&client, &worker).await?;
     await_readers(&client, &worker).await?;
     output.print(&orders, |_| format!("{worker} is retired and may be switched off. {left} workers share the graph."))
@@ -45,7 +45,7 @@ pub async fn run(Arguments { worker, undo, output, connection }: Arguments) -> R
 /// Waits for a superstep that was made without the worker, and says how many workers made it.
 async fn departure(client: &Client, worker: &str) -> Result<usize> {
     let mut wanted = Wanted::LATEST;
-    let mut deadline = Instant::now() + HANDOVER_LIMIT;
+    let mut deadline = Instant::now() + DRAIN_LIMIT;
     let mut fewest_vertices = u64::MAX;
     loop {
         let status = timeout_at(deadline, client.status_by_worker(wanted)).await;
@@ -54,7 +54,7 @@ async fn departure(client: &Client, worker: &str) -> Result<usize> {
         let mut listed = status.value.workers.iter().chain(status.value.replicas.iter().flat_map(|it| &it.workers));
         if let Some(draining) = listed.find(|it| it.name == worker && it.vertices < fewest_vertices) {
             fewest_vertices = draining.vertices;
-            deadline = Instant::now() + HANDOVER_LIMIT;
+            deadline = Instant::now() + DRAIN_LIMIT;
         }
         // The answer may be of another replica than the worker's, whose epoch shows only in who is left out.
         if status.value.replicas.len() > 1 && !status.value.left_out.contains_key(worker) {

@@ -39,7 +39,7 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
     };
     output.print(&answer, |answer| {
         let mut parts = vec![overview(answer)];
-        parts.extend(answer.value.log.as_ref().map(by_seat));
+        parts.extend(answer.value.log.as_ref().map(by_voter));
         match &answer.value.replicas[..] {
             [] | [_] => parts.extend(workers.then(|| by_worker(&answer.value.workers))),
             replicas => {
@@ -89,7 +89,9 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("sources", sources(status)),
         (
             "window",
-            status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status) + &leaps(status)),
+            status
+                .window_s
+                .map_or("none".into(), |seconds| window(seconds) + &stream_time(status) + &time_jumps(status)),
         ),
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(describe_program).join(", ")),
@@ -140,19 +142,19 @@ fn by_replica(replicas: &[ReplicaStatus]) -> String {
     table(["replica", "standing", "state", "epoch", "workers", "cutoff", "agreed at", "cut", "memory"], rows)
 }
 
-fn by_seat(log: &LogStatus) -> String {
-    let rows = log.seats.iter().map(|seat| {
-        let state = [seat.state.words()].into_iter().chain(seat.problem.as_deref()).join(": ");
+fn by_voter(log: &LogStatus) -> String {
+    let rows = log.voters.iter().map(|voter| {
+        let state = [voter.state.words()].into_iter().chain(voter.problem.as_deref()).join(": ");
         [
-            seat.address.clone(),
-            seat.zone.clone().unwrap_or_default(),
+            voter.address.clone(),
+            voter.zone.clone().unwrap_or_default(),
             state,
-            seat.leads.join(", "),
-            seat.behind.to_string(),
+            voter.leads.join(", "),
+            voter.behind.to_string(),
         ]
     });
-    let seats = table(["coordinator", "zone", "state", "leads", "records behind"], rows);
-    format!("A write is acknowledged once {} of these have it on disk:\n{seats}", log.copies)
+    let voters = table(["coordinator", "zone", "state", "leads", "records behind"], rows);
+    format!("A write is acknowledged once {} of these have it on disk:\n{voters}", log.copies)
 }
 
 fn zones(status: &Status) -> String {
@@ -190,8 +192,8 @@ fn stream_time(status: &Status) -> String {
     latest + &end.unwrap_or_default()
 }
 
-/// Says which calls an earlier release has left waiting, and how to get back a graph that its leap has ended.
-fn leaps(status: &Status) -> String {
+/// Says which calls an earlier release has left waiting, and how to get back a graph that its time jump has ended.
+fn time_jumps(status: &Status) -> String {
     // A window that ends now cannot be given a date any more.
     let end = status.window_end.filter(|end| !end.is_now).map(|end| end.until);
     let reaching = |time| end.map_or(Until::Now, |end| Until::Date(end.max(time)));
@@ -204,14 +206,14 @@ fn leaps(status: &Status) -> String {
             reaching(calls.latest)
         )
     });
-    let leap = status.position_before_leap.map(|position| {
+    let time_jump = status.position_before_leap.map(|position| {
         let until = reaching(0);
         format!(
-            "; LEAPT, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
+            "; JUMPED, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
              and otherwise free the old graph with `tidewater advance {until} --forget-leaps`"
         )
     });
-    waiting.into_iter().chain(leap).collect()
+    waiting.into_iter().chain(time_jump).collect()
 }
 
 fn clocks(status: &Status) -> String {

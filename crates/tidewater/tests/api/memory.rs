@@ -117,7 +117,7 @@ async fn most_of_a_large_graph_leaves_the_window_at_once_within_the_limit_and_th
     let position = apply(&cluster, "b", &[Change::Flag(2)]).await;
     let before = cluster.client().status(Wanted::including(position)).await.unwrap().value;
 
-    // These are evidence enough for the leap.
+    // These are evidence enough for the time jump.
     let position = apply(&cluster, "c", &vec![insert(1, 2, 1, BEFORE_OUTAGE + 6 * 86_400); 30_000]).await;
     let after = cluster.client().status(Wanted::including(position)).await.unwrap().value;
     assert!(after.edges < before.edges / 2, "{} of {} edges are left", after.edges, before.edges);

@@ -119,7 +119,7 @@ async fn it_refuses_unless_most_seats_can_be_read_and_none_is_known_to_have_had_
     let [_, [second, _, newest], [third, _, other_newest]] = &seats;
     copy(newest, second);
     let refusal = rebuild(&cluster).unwrap_err();
-    assert!(refusal.contains("the disks of 2 of the 3 seats"), "{refusal}");
+    assert!(refusal.contains("the disks of 2 of the 3 voters"), "{refusal}");
     seats[1..].iter().for_each(|[own, old, _]| copy(old, own));
     let refusal = rebuild(&cluster).unwrap_err();
     assert!(refusal.contains("their disks may be old"), "{refusal}");
@@ -127,7 +127,7 @@ async fn it_refuses_unless_most_seats_can_be_read_and_none_is_known_to_have_had_
     copy(other_newest, third);
     rebuild(&cluster).unwrap();
     fs::remove_dir_all(second).unwrap();
-    run(&cluster, &["rebuild", "--dir", ".", "--accept-loss"]).expect("one seat will do for whoever says so");
+    run(&cluster, &["rebuild", "--dir", ".", "--accept-loss"]).expect("one voter will do for whoever says so");
     cluster.resume(&options);
     assert_eq!(edges(&cluster).await, expected);
 }

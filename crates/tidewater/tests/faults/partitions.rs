@@ -82,7 +82,7 @@ fn seats_are_cut_off_from_each_other() {
         for name in COORDINATORS {
             // A leader that only its clients can reach must acknowledge nothing.
             cut(&[name], &COORDINATORS);
-            clients.carry_on(&format!("cutting {name} off from the other seats"));
+            clients.carry_on(&format!("cutting {name} off from the other voters"));
             heal();
             clients.carry_on("healing");
         }
@@ -102,7 +102,7 @@ fn seats_are_cut_off_one_way() {
         }
         // Its writes reach the log, and it never learns of it.
         deafen(&GATEWAYS[..1], &COORDINATORS);
-        clients.carry_on_somewhere("a gateway hears no seat");
+        clients.carry_on_somewhere("a gateway hears no voter");
         heal();
         clients.carry_on("healing");
         clients.assert_promises_held();

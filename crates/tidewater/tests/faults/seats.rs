@@ -19,14 +19,14 @@ fn await_seats<T>(fixture: &Fixture, what: &str, look: impl Fn(&[Value]) -> Opti
     wait_for(what, || {
         let mut statuses =
             fixture.cluster.gateways().iter().flat_map(|url| get(&format!("{url}/v1/status?min_superstep=0")));
-        look(statuses.next()?["log"]["seats"].as_array()?)
+        look(statuses.next()?["log"]["voters"].as_array()?)
     })
 }
 
 /// Waits until every seat is at work, and gives the coordinator that leads this log.
 #[track_caller]
 fn await_leader(fixture: &Fixture, log: &str) -> Node {
-    let seat = await_seats(fixture, "every seat to be at work", |seats| {
+    let seat = await_seats(fixture, "every voter to be at work", |seats| {
         let leader = seats.iter().position(|seat| seat["leads"].as_array().is_some_and(|it| it.contains(&log.into())));
         leader.filter(|_| seats.iter().all(|seat| seat["state"] == "at_work"))
     });
@@ -96,12 +96,12 @@ fn each_of_three_seats_may_return_with_an_empty_or_old_disk() {
         restore(node);
         node.kill();
     });
-    depend_on(&fixture, &leader, "giving a seat an old disk");
+    depend_on(&fixture, &leader, "giving a voter an old disk");
 
     await_leader(&fixture, "updates");
     restore(&fixture.node(&leader.name));
     fixture.crash(&THREE_SEATS);
-    depend_on(&fixture, &leader, "a crash of everything that left a seat an old disk");
+    depend_on(&fixture, &leader, "a crash of everything that left a voter an old disk");
     fixture.assert_promises_held();
 }
 

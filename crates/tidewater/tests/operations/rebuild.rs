@@ -52,9 +52,9 @@ async fn most_of_the_coordinators_folders_rebuild_the_logs_beside_the_old_ones_w
     let hosts = coordinators(&[rebuilt, "--log-only"]);
     let into = "--into=replicated://rebuilt";
     assert_refused(&mut rebuild(&["--into=replicated"]), "other logs");
-    assert_refused(&mut rebuild(&[into]), "with --seat");
-    assert_refused(&mut rebuild(&[into, "--seat=a", "--seat=b"]), "2 of the 3");
-    assert!(succeed(&mut rebuild(&[into, "--seat=a", "--seat=b", "--witness=c"])).contains("Rebuilt the logs"));
+    assert_refused(&mut rebuild(&[into]), "with --voter");
+    assert_refused(&mut rebuild(&[into, "--voter=a", "--voter=b"]), "2 of the 3");
+    assert!(succeed(&mut rebuild(&[into, "--voter=a", "--voter=b", "--witness=c"])).contains("Rebuilt the logs"));
     drop(hosts);
 
     // Whatever the old logs acknowledged now would be missing from the new ones.

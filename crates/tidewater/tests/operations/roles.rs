@@ -299,7 +299,7 @@ async fn a_folder_mends_a_lost_seat_and_starts_nothing_without_two_until_they_ar
     for number in 0..3 {
         let nodes = start();
         extend_and_check(&site.client(), number).await;
-        await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/metrics", "tidewater_log_seats_at_work 3");
+        await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/metrics", "tidewater_log_voters_at_work 3");
         drop(nodes);
         std::fs::rename(path(&format!("seat-{number}")), path(&format!("lost-{number}"))).unwrap();
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use tidewater_client::{Client, Credentials, SeatState, Wanted};
+use tidewater_client::{Client, Credentials, VoterState, Wanted};
 use tidewater_harness::{Folder, PATIENCE, Ports, Process, S3_CREDENTIALS, await_page};
 
 use crate::conversions::{Sample, copy};
@@ -83,17 +83,17 @@ impl Machines {
         succeed(command.current_dir(&self.folder))
     }
 
-    async fn await_states(&self, states: [SeatState; 5]) {
+    async fn await_states(&self, states: [VoterState; 5]) {
         let waiting = async {
             loop {
                 let log = self.client().status(Wanted::LATEST).await.unwrap().value.log;
-                if log.is_some_and(|log| log.copies == 3 && log.seats.iter().map(|seat| seat.state).eq(states)) {
+                if log.is_some_and(|log| log.copies == 3 && log.voters.iter().map(|seat| seat.state).eq(states)) {
                     return;
                 }
                 tokio::time::sleep(std::time::Duration::from_millis(50)).await;
             }
         };
-        tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("the seats never were {states:?}"));
+        tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("the voters never were {states:?}"));
     }
 }
 
@@ -106,7 +106,7 @@ fn succeed(command: &mut Command) -> String {
 
 #[tokio::test]
 async fn a_cluster_begins_and_resumes_with_a_machine_lost_and_an_empty_one_takes_its_seat() {
-    use SeatState::{AtWork, Silent};
+    use VoterState::{AtWork, Silent};
     let machines = Machines::init();
     let mut running = (machines.coordinators(&ALL[..4], &[]), machines.others(&[]));
     extend_and_check(&machines.client(), 0).await;
@@ -127,7 +127,7 @@ async fn a_cluster_begins_and_resumes_with_a_machine_lost_and_an_empty_one_takes
     running.0.drain(1..3);
     extend_and_check(&machines.client(), 3).await;
     machines.await_states([AtWork, AtWork, Silent, Silent, AtWork]).await;
-    assert!(machines.ask(&["status"]).contains("3 of the log's 5 seats are at work, and writes need 3"));
+    assert!(machines.ask(&["status"]).contains("3 of the log's 5 voters are at work, and writes need 3"));
     assert!(machines.ask(&["verify"]).contains("is exact"));
 }
 
@@ -136,13 +136,13 @@ async fn a_seat_outlives_the_rest_of_its_coordinator() {
     let machines = Machines::init();
     let (mut coordinators, _others) = (machines.coordinators(&ALL, &[]), machines.others(&[]));
     extend_and_check(&machines.client(), 0).await;
-    machines.await_states([SeatState::AtWork; 5]).await;
+    machines.await_states([VoterState::AtWork; 5]).await;
     coordinators.pop();
     let mut misled = machines.coordinators(&[4], &["--window=1d"]).remove(0);
     await_output(&misled, "this coordinator only keeps its copy of the log");
     await_page(&format!("{}:{}", machines.host(4), machines.ports.at(0) + 102), "/readyz", "cannot be restarted with");
     extend_and_check(&machines.client(), 1).await;
-    machines.await_states([SeatState::AtWork; 5]).await;
+    machines.await_states([VoterState::AtWork; 5]).await;
     assert!(misled.stop().success());
 }
 
@@ -177,7 +177,7 @@ async fn a_folder_log_is_converted_through_the_coordinators_and_nothing_starts_o
     assert_refused(convert().args(&into), "the old logs may lack acknowledged writes");
     // The store may not have heard of the newest writes yet.
     copy(&sample.path("data/store"), &machines.path("store"));
-    assert_refused(convert().args(&into), "its seat has the update log to position");
+    assert_refused(convert().args(&into), "its voter has the update log to position");
 }
 
 #[test]
@@ -201,7 +201,7 @@ async fn new_seats_take_a_rebuild_and_a_backup() {
     drop(running);
 
     let backup = machines.path("backup").display().to_string();
-    let most = [0, 2, 4].map(|number| format!("--seat={}", machines.home(number).join("data/coordinator").display()));
+    let most = [0, 2, 4].map(|number| format!("--voter={}", machines.home(number).join("data/coordinator").display()));
     let rebuild = ["rebuild", "--into=replicated://rebuilt", &most[0], &most[1], &most[2]];
     let restore = ["restore", &backup, "--no-wait", "--log=replicated://restored"];
     for (log, filling, next) in [("rebuilt", &rebuild[..], 2), ("restored", &restore, 1)] {

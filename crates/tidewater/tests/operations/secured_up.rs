@@ -135,5 +135,5 @@ async fn once_it_has_tokens_its_seats_answer_no_stranger() {
     let mut stranger: toml::Table = fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
     stranger.retain(|section, _| section == "cluster");
     let log = tidewater_node::host(&stranger.try_into().unwrap(), None).unwrap().updates;
-    assert!(log.end_hint().await.is_err() && log.seats().await.unwrap().iter().all(|seat| !seat.answers));
+    assert!(log.end_hint().await.is_err() && log.voters().await.unwrap().iter().all(|seat| !seat.answers));
 }

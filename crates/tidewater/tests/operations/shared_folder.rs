@@ -32,7 +32,7 @@ async fn the_log_goes_on_while_any_one_process_is_frozen_and_a_standby_takes_it_
     extend_and_check(&client, 0).await;
 
     for (number, frozen) in (1..).zip([host.pid(), first_keepers[0], first_keepers[1]]) {
-        await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/metrics", "tidewater_log_seats_at_work 3");
+        await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/metrics", "tidewater_log_voters_at_work 3");
         kill_process(frozen, Signal::STOP).unwrap();
         extend_and_check(&client, number).await;
         kill_process(frozen, Signal::CONT).unwrap();

@@ -26,7 +26,7 @@ pub struct Holding<'a> {
 }
 
 impl<'a> Holding<'a> {
-    /// With `mark_end` it is granted only if most seats confirm that the gateway's log has every acknowledged update.
+    /// With `mark_end` it is granted only if most voters confirm that the gateway's log has every acknowledged update.
     pub async fn take(client: &'a Client, mark_end: bool) -> Result<Self> {
         let id = getrandom::u64()?;
         let answer = client.hold(Hold { id, mark_end }).await?;

@@ -130,7 +130,7 @@ async fn take_hold(client: &Client, may_lack_some: bool) -> Result<Holding<'_>> 
         Err(error) if is_unconfirmed(&error) => bail!(
             "{error}. No backup was made, since it might lack acknowledged updates. Start the coordinators, or give another \
              gateway as --url. If the logs have gone back, `tidewater rebuild` brings those updates back from any newer \
-             copies of the seats, and --accept-loss saves the rest without them"
+             copies of the voters, and --accept-loss saves the rest without them"
         ),
         holding => holding,
     }

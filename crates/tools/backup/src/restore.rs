@@ -60,7 +60,7 @@ async fn has_updates_after(control: &Control, position: Position) -> Result<bool
     let mut reader = log.read_after(position);
     for _ in position..log.end_hint().await? {
         match reader.next().await.map(|entry| Record::decode(&entry.payload)) {
-            Ok(Ok(Record::Advance(0) | Record::Meeting | Record::Restored)) => {}
+            Ok(Ok(Record::Advance(0) | Record::ConsistencyCheck | Record::Restored)) => {}
             Ok(_) | Err(LogError::Trimmed(_)) => return Ok(true),
             Err(error) => return Err(error.into()),
         }

@@ -86,7 +86,7 @@ async fn load_oldest(client: &Client, held: &Held, cutoff: Position) -> Result<(
             Err(error) if error.is::<Unusable>() => eprintln!("Going on to a newer checkpoint: {error}"),
             graph => {
                 let (graph, log) = (graph?, client.log_after(checkpoint.cutoff, cutoff).await);
-                // The records after a checkpoint from before a leap are kept only as far as that leap.
+                // The records after a checkpoint from before a time jump are kept only as far as that jump.
                 if !is_trimmed(&log) {
                     return Ok((graph, checkpoint.cutoff, log.context("cannot read the log")?));
                 }
@@ -113,7 +113,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
             sequencer.stream_time(),
             seen.iter().map(|(source, run)| (source, run.clone())),
         );
-        graph.note_leap_state(sequencer.leap_state());
+        graph.note_time_jump_state(sequencer.time_jump_state());
         for (source, position, token, is_completed) in sequencer.handovers() {
             graph.note_handover(source, position, token, is_completed);
         }

@@ -326,7 +326,7 @@ pub enum Scenario {
     LossesDuringFullRuns,
     /// On lanes, one worker after another is lost and refilled while the store is down
     LossesInAnOutage,
-    /// A worker that wakes before its stand-in is ready goes on, and one that is called back at any moment does no harm
+    /// A worker that wakes before its replacement is ready goes on, and one that is called back at any moment does no harm
     ReturnDuringRefill,
     /// A replica that is at work and gets nowhere does not keep the log until the coordinators' disks are full
     StuckReplica,

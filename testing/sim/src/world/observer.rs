@@ -49,14 +49,14 @@ const COUNTED_EVENTS: [&str; 13] = [
     "workers that came back with their shares",
     "workers that came back too late",
     "repairs awaited",
-    "shares that stand-ins loaded",
+    "shares that replacements loaded",
     "shares that were shared out",
     "refills that were full runs",
     "refills of the lost vertices alone",
     "graphs kept",
     "imports placed",
     "plans made",
-    "leaps",
+    "skips of cutoffs",
     "overlapped supersteps",
 ];
 

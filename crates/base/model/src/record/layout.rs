@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::leap::Count;
+use crate::time_jump::Count;
 use crate::{
     Batch, BulkChunk, FieldColumn, Imported, MarkNote, Omission, Record, Screening, Source, SourceChange, Time, Update,
 };
@@ -18,7 +18,7 @@ enum Stored<'a> {
     Advance(Time),
     Source(Cow<'a, SourceChange>),
     Omitted(Cow<'a, Omission>),
-    Meeting,
+    ConsistencyCheck,
     Restored,
     BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
     BatchWithNote(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Cow<'a, MarkNote>),
@@ -69,7 +69,7 @@ impl Serialize for Record {
             Self::Advance(time) => Stored::Advance(*time),
             Self::Source(change) => Stored::Source(Cow::Borrowed(change)),
             Self::Omitted(omission) => Stored::Omitted(Cow::Borrowed(omission)),
-            Self::Meeting => Stored::Meeting,
+            Self::ConsistencyCheck => Stored::ConsistencyCheck,
             Self::Restored => Stored::Restored,
         };
         stored.serialize(to)
@@ -116,7 +116,7 @@ impl<'a> Deserialize<'a> for Record {
             Stored::Advance(time) => Self::Advance(time),
             Stored::Source(change) => Self::Source(change.into_owned()),
             Stored::Omitted(omission) => Self::Omitted(omission.into_owned()),
-            Stored::Meeting => Self::Meeting,
+            Stored::ConsistencyCheck => Self::ConsistencyCheck,
             Stored::Restored => Self::Restored,
         })
     }

@@ -322,13 +322,13 @@ impl Core {
     }
 
     /// Goes by the term that `peers` have just begun, and sends what has another home in it.
-    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+    pub fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
         self.migrator.begin_term(peers.epoch(), || self.maker.policy_for(peers));
-        self.shard.hand_over(peers, outbox);
-        self.programs.hand_over(peers, outbox);
+        self.shard.send_buckets(peers, outbox);
+        self.programs.send_buckets(peers, outbox);
     }
 
-    /// Takes in what [`Core::hand_over`] sent.
+    /// Takes in what [`Core::send_buckets`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.shard.take_over(inbox)?;
         self.programs.take_over(inbox)

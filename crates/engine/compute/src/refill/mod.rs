@@ -1,7 +1,7 @@
 //! The computing half of a refill: the lost vertices get owners again, and only they are computed.
 //!
 //! It starts with every survivor at the *stable* superstep, and with each lost share loaded as of that superstep. A
-//! stand-in has loaded its share as its own. A share without one is an *orphan*, which its reader shares out.
+//! replacement has loaded its share as its own. A share without one is an *orphan*, which its reader shares out.
 //!
 //! Values are a pure function of the graph. So what the survivors have derived from the lost vertices is right already,
 //! and no result changes. If some program cannot be undone, every vertex is computed instead, with the same end.
@@ -41,7 +41,7 @@ impl Aggregate for Valueless {
     const TAG: [u8; 4] = *b"vlss";
 }
 
-/// Refills what was lost, in the term that `peers` have just begun. It includes the handover of that term's buckets.
+/// Refills what was lost, in the term that `peers` have just begun. It includes the transfer of that term's buckets.
 ///
 /// `programs` are at the stable superstep or else [unstarted](Programs::is_started), and `start` makes them anew.
 /// `orphans` are the shares that this worker has loaded for others. `end_phase` is told as each phase before the
@@ -59,12 +59,12 @@ pub async fn refill(
     let mut vertices = Vec::from_iter(own.into_iter().flatten());
 
     let mut orphans = Orphans::place(orphans, peers, loss, &mut outbox);
-    shard.hand_over(peers, &mut outbox);
+    shard.send_buckets(peers, &mut outbox);
     if loss.has_lost(peers.epoch().leader()) && loss.survivors.first() == Some(&peers.rank()) {
         outbox.add(Now(shard.store().now().into()));
     }
     if programs.is_started() {
-        programs.hand_over(peers, &mut outbox);
+        programs.send_buckets(peers, &mut outbox);
     } else {
         outbox.add(Valueless(is_survivor.into()));
         *programs = start(peers)?;

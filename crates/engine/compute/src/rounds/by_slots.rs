@@ -98,8 +98,8 @@ impl<T: OpenEnded> Computation for BySlots<T> {
         self.program.unpack(&self.superstep.view(store, &[]), inbox)
     }
 
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        self.program.hand_over(peers, outbox);
+    fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        self.program.send_buckets(peers, outbox);
     }
 
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {

@@ -76,7 +76,7 @@ impl<P: Program> Groups<P> {
     }
 
     /// Gives up the groups that have another home now, and addresses their members to it, for [`Groups::absorb`].
-    pub(crate) fn hand_over(&mut self, homes: &Homes, rank: Rank) -> SendBuffers {
+    pub(crate) fn send_buckets(&mut self, homes: &Homes, rank: Rank) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         let mut members = Vec::<Keyed<P::Outcome>>::new();
         let mut scratch = Vec::new();

@@ -187,9 +187,9 @@ pub(crate) trait Computation: Send {
     fn unpack(&mut self, store: &mut Store, inbox: &Inbox) -> Result<(), EpochError>;
 
     /// Goes by a new term's homes from now on, and sends what other workers need for that.
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox);
+    fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox);
 
-    /// Takes in what [`Computation::hand_over`] sent. A worker that has just joined has had nothing else.
+    /// Takes in what [`Computation::send_buckets`] sent. A worker that has just joined has had nothing else.
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
 
     /// `None` for a program that converges or counts triangles.

@@ -43,9 +43,9 @@ pub(crate) trait OpenEnded: Send + 'static {
     fn unpack(&mut self, partition: &impl SlotView, inbox: &Inbox) -> Result<(), EpochError>;
 
     /// Goes by a new term's homes from now on, and sends what other workers need for that.
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox);
+    fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox);
 
-    /// Takes in what [`OpenEnded::hand_over`] sent.
+    /// Takes in what [`OpenEnded::send_buckets`] sent.
     fn take_over(&mut self, _inbox: &Inbox) {}
 
     /// Hashes all that stays the same from one superstep to the next.

@@ -156,11 +156,11 @@ impl Programs {
     }
 
     /// Goes by a new term's homes from now on, and sends the groups and handsets whose home this worker no longer is.
-    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        self.computations.iter_mut().for_each(|mut computation| computation.hand_over(peers, outbox));
+    pub fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        self.computations.iter_mut().for_each(|mut computation| computation.send_buckets(peers, outbox));
     }
 
-    /// Takes in what [`Programs::hand_over`] sent.
+    /// Takes in what [`Programs::send_buckets`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         self.computations.iter_mut().try_for_each(|mut computation| computation.take_over(inbox))
     }

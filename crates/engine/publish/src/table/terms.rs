@@ -51,7 +51,7 @@ impl Table {
     /// Goes by a new term from now on. A bucket's old home, or its backup if that is lost, sends its results to each new
     /// holder and to any that is `emptied`, and a worker that no longer holds a bucket drops them.
     /// No result changes by this, so the history and the digest note nothing.
-    pub(crate) fn hand_over(&mut self, epoch: &Arc<Epoch>, rank: Rank, emptied: &[Rank], outbox: &mut Outbox) {
+    pub(crate) fn send_buckets(&mut self, epoch: &Arc<Epoch>, rank: Rank, emptied: &[Rank], outbox: &mut Outbox) {
         let before = self.layout.epoch.buckets();
         let after = epoch.buckets();
         let receivers = |bucket: Bucket| {
@@ -98,7 +98,7 @@ impl Table {
         self.digest.begin_term(epoch);
     }
 
-    /// Takes in what [`Table::hand_over`] sent.
+    /// Takes in what [`Table::send_buckets`] sent.
     pub(crate) fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         let item_bytes = size_of::<VertexId>() + self.record_bytes;
         if self.index.slot_count() == 0 {

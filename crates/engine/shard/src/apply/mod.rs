@@ -267,14 +267,14 @@ impl Shard {
     }
 
     /// Goes by the term that `peers` have just begun, and sends the directory's entries that have another home in it.
-    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        self.directory.hand_over(peers.epoch(), outbox);
+    pub fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        self.directory.send_buckets(peers.epoch(), outbox);
         if peers.is_leader() {
             outbox.add(Now(self.store.now().into()));
         }
     }
 
-    /// Takes in what [`Shard::hand_over`] sent.
+    /// Takes in what [`Shard::send_buckets`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
         // This sets the clock of a worker that has just joined.
         self.store.set_now(inbox.sum::<Now>().0 as Time);

@@ -91,7 +91,7 @@ impl Directory {
     }
 
     /// Goes by a new term from now on, and sends the entries that have another home in it, for [`Directory::absorb`].
-    pub(crate) fn hand_over(&mut self, epoch: &Epoch, outbox: &mut Outbox) {
+    pub(crate) fn send_buckets(&mut self, epoch: &Epoch, outbox: &mut Outbox) {
         self.members = Members::of(epoch);
         let (rank, homes) = (self.rank, &self.members.homes);
         let leaving = self.lanes.map(&mut self.parts, |_, part| {

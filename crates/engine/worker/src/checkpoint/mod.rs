@@ -7,11 +7,11 @@
 
 mod checkpointer;
 mod fallback;
-mod handover;
 mod inventory;
 mod load;
 mod plan;
 pub mod portable;
+mod redistribution;
 mod restore;
 mod tail;
 mod tails;

@@ -11,8 +11,8 @@ use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::EpochError;
 use tidewater_shard::orphans::Line;
 
-use super::handover::Handover;
 use super::load::Loader;
+use super::redistribution::Redistribution;
 use crate::leader::Sequencer;
 
 /// What one worker reads from a checkpoint.
@@ -20,7 +20,7 @@ pub(crate) struct Restored {
     /// The partition that it takes over whole.
     pub graph: Store,
     /// Those that it has read on behalf of others. Every worker has this if any partition is to be shared out.
-    pub handover: Option<Handover>,
+    pub redistribution: Option<Redistribution>,
     /// Only meaningful on the leader.
     pub sequencer: Sequencer,
 }
@@ -46,20 +46,20 @@ impl Restored {
         let reader_of = |old_rank| readers.get(position_of(old_rank)).copied();
         let new_owner = |mirror: VertexRef| match successors.get(position_of(mirror.place.owner())) {
             Some(&Some(successor)) if !is_rehashed => successor,
-            // Where a vertex of a partition that is left over goes instead, the handover tells.
+            // Where a vertex of a partition that is left over goes instead, the redistribution tells.
             _ => homes.of(mirror.id),
         };
 
         let mut graph = shape.empty(peers.rank());
-        let mut handover = Handover::default();
+        let mut redistribution = Redistribution::default();
         for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
             let leftover = leftovers.binary_search(&position_of(old_rank));
             let mut loaded = loader.graph(checkpoint, old_rank, shape, &mut end_stage).await?;
             match leftover {
-                _ if is_rehashed => handover.add_by_homes(loaded, &homes),
+                _ if is_rehashed => redistribution.add_by_homes(loaded, &homes),
                 Ok(position) => {
                     let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
-                    handover.add_in_runs(loaded, line, reader_of, new_owner);
+                    redistribution.add_in_runs(loaded, line, reader_of, new_owner);
                 }
                 Err(_) => {
                     loaded.reassign(peers.rank(), new_owner);
@@ -70,7 +70,7 @@ impl Restored {
             end_stage("check");
         }
         let sequencer = if peers.is_leader() { loader.sequencer(checkpoint).await? } else { Sequencer::default() };
-        Ok(Self { graph, handover: (is_rehashed || !leftovers.is_empty()).then_some(handover), sequencer })
+        Ok(Self { graph, redistribution: (is_rehashed || !leftovers.is_empty()).then_some(redistribution), sequencer })
     }
 }
 

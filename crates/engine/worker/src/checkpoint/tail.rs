@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The barriers of a worker's own saved base and deltas. It need not be a checkpoint: other workers may not be so far,
-/// and the numbers leap at each repair.
+/// and the numbers jump at each repair.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chain {
     pub base: u64,

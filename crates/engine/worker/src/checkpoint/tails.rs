@@ -147,7 +147,7 @@ impl Tails {
         self.own.share(self.own.chain()?)
     }
 
-    /// Those of a stand-in that has loaded this share.
+    /// Those of a replacement that has loaded this share.
     pub(crate) fn inheriting(share: Share) -> Self {
         Self { own: Tail::of(share), ..Self::default() }
     }

@@ -63,8 +63,8 @@ pub(super) struct LogApplier {
     previewed: Position,
     /// Where the present superstep must end, once the replicas have agreed on that.
     cutoff: Option<Position>,
-    /// The last meeting that the present superstep has taken.
-    meeting: Option<Position>,
+    /// The last consistency check that the present superstep has taken.
+    consistency_check: Option<Position>,
     /// The last chunk whose rows were read here, to learn how far they move stream time.
     examined: Position,
     /// The fields of the last wave's inserts, addressed to their callers' homes.
@@ -109,10 +109,10 @@ pub(super) struct Applied {
     pub is_portion: bool,
     /// Whether it began with a backlog that is too long to be read ahead.
     pub is_behind: bool,
-    /// Whether its last record is a meeting.
-    pub is_meeting: bool,
+    /// Whether its last record is a consistency check.
+    pub is_consistency_check: bool,
     /// Whether it passes over a cutoff that another replica may show.
-    pub is_leap: bool,
+    pub skips_cutoffs: bool,
 }
 
 impl LogApplier {
@@ -154,7 +154,7 @@ impl LogApplier {
             full_run: None,
             previewed: 0,
             cutoff: None,
-            meeting: None,
+            consistency_check: None,
             examined: 0,
             call_records: SendBuffers::default(),
             mark_notes: MarkNotes::default(),
@@ -273,7 +273,7 @@ impl LogApplier {
     }
 
     /// Begins a superstep with all that has been read. It is a full run if it must be, or if that is quicker for a
-    /// graph of so many edges. Any other superstep takes a portion of those records, and ends at the last meeting in it.
+    /// graph of so many edges. Any other superstep takes a portion of those records, and ends at the last consistency check in it.
     pub(super) fn begin(&mut self, needs_full_run: bool, edges: u64) {
         self.is_behind = self.read_ahead.bytes() >= self.wave_bytes_max.max(BACKLOG_UPDATES_MIN * UPDATE_BYTES);
         self.fill_backlog();
@@ -284,9 +284,9 @@ impl LogApplier {
         // The first count is nearly free, and spares an ordinary superstep the second.
         let is_full_run = needs_full_run || (is_large(&Record::updates) && is_large(&effective));
         self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
-        (self.meeting, self.began, self.updates) = (None, self.host.runtime.now(), 0);
+        (self.consistency_check, self.began, self.updates) = (None, self.host.runtime.now(), 0);
         if !is_full_run {
-            // A replica that is behind the others must be able to leap.
+            // A replica that is behind the others must be able to skip.
             let updates_max = if self.epoch.replicas > 1 { u64::MAX } else { self.portion() };
             let kept = self.records_within(updates_max);
             self.read_ahead.put_back(self.backlog.split_off(kept));
@@ -297,7 +297,7 @@ impl LogApplier {
         self.portions.updates_max().max(self.epoch.settings.limits.full_run_updates_min / PARTS_OF_FULL_RUN_MAX)
     }
 
-    /// How many of the backlog's records it takes to reach so many updates that have an effect, or the last meeting before that.
+    /// How many of the backlog's records it takes to reach so many updates that have an effect, or the last consistency check before that.
     fn records_within(&self, updates_max: u64) -> usize {
         let (may_end, mut updates) = (|logged: &Logged| logged.position >= self.awaited.until, 0);
         let is_last = |logged: &Logged| {
@@ -308,8 +308,9 @@ impl LogApplier {
         let is_long = self.backlog.iter().map(|logged| logged.record.updates()).sum::<u64>() > updates_max;
         let last = if is_long { self.backlog.iter().position(is_last) } else { None };
         let count = last.map_or(self.backlog.len(), |last| last + 1);
-        let meeting = self.backlog.range(..count).rposition(|it| it.record == Record::Meeting && may_end(it));
-        meeting.map_or(count, |meeting| meeting + 1)
+        let consistency_check =
+            self.backlog.range(..count).rposition(|it| it.record == Record::ConsistencyCheck && may_end(it));
+        consistency_check.map_or(count, |consistency_check| consistency_check + 1)
     }
 
     /// Has the superstep that has just begun end at a cutoff that all replicas share. A full run gets one at its end.
@@ -329,7 +330,7 @@ impl LogApplier {
     pub(super) fn begin_in_place(&mut self, edges: u64) {
         assert!(self.backlog.is_empty(), "the last superstep has sent all that it took");
         self.full_run = Some(FullRun::new(edges, self.host.runtime.now()));
-        (self.phase, self.meeting, self.updates) = (Phase::InPlace, None, 0);
+        (self.phase, self.consistency_check, self.updates) = (Phase::InPlace, None, 0);
     }
 
     /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
@@ -368,7 +369,11 @@ impl LogApplier {
         let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
             Record::Bulk(chunk) => logged.position == examined || !sequencer.doubts_latest(chunk),
             Record::Batch(batch) => chunks == 0 || !batch.updates.iter().any(is_removal),
-            Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
+            Record::Advance(_)
+            | Record::Source(_)
+            | Record::Omitted(_)
+            | Record::ConsistencyCheck
+            | Record::Restored => true,
         };
         let (forgotten, mut forgets) = (self.sequencer.forgotten().cloned(), Vec::new());
         while forgets.is_empty()
@@ -391,8 +396,8 @@ impl LogApplier {
                     full_run.note_import(awaited, effective, self.host.runtime.now());
                 }
             }
-            if logged.record == Record::Meeting {
-                self.meeting = Some(logged.position);
+            if logged.record == Record::ConsistencyCheck {
+                self.consistency_check = Some(logged.position);
             }
             let note = if let Record::Batch(batch) = &mut logged.record { batch.note.take() } else { None };
             let apply = |update: Change, fields| {
@@ -481,7 +486,7 @@ impl LogApplier {
         let turns = cutoffs.as_ref().map(|cutoffs| cutoffs.turns(cutoff));
         Ok(Some(Applied {
             turns,
-            is_leap: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)),
+            skips_cutoffs: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)),
             ..self.applied()
         }))
     }
@@ -543,8 +548,8 @@ impl LogApplier {
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
             is_portion: full_run.is_none() && self.read_ahead.bytes() / UPDATE_BYTES >= self.portion(),
             is_behind: full_run.is_none() && self.is_behind,
-            is_meeting: self.meeting == Some(sequencer.position()),
-            is_leap: false,
+            is_consistency_check: self.consistency_check == Some(sequencer.position()),
+            skips_cutoffs: false,
         }
     }
 

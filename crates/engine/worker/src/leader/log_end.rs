@@ -1,7 +1,7 @@
-//! Taking the whole update log in the first superstep after a leap of the numbers.
+//! Taking the whole update log in the first superstep after a jump of the numbers.
 //!
 //! If the control log has gone back on most seats, further than the store can tell, supersteps may have been shown that nobody remembers.
-//! The leap puts the next number above theirs, and this puts its cutoff at or beyond theirs.
+//! The renumbering puts the next number above theirs, and this puts its cutoff at or beyond theirs.
 
 use futures::TryFutureExt;
 use tidewater_cluster::control::Control;

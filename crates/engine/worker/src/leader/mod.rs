@@ -10,7 +10,6 @@ mod conditions;
 mod declaring;
 mod full_run;
 mod import_wait;
-mod leap_guard;
 mod log_end;
 mod pacing;
 mod plan;
@@ -23,6 +22,7 @@ mod restart;
 mod scheduler;
 mod sequencer;
 mod shared_cutoffs;
+mod time_jump_guard;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,9 +107,9 @@ pub struct Leader {
     completing: Option<PendingRecord>,
     /// Set while that completion expects the next declaration.
     pairing: Option<Rendezvous>,
-    /// The tasks that are logging the last checkpoint and meeting.
+    /// The tasks that are logging the last checkpoint and consistency check.
     committing: Option<Task>,
-    meeting: Option<Task>,
+    consistency_check: Option<Task>,
     waited: Duration,
 }
 
@@ -126,9 +126,9 @@ impl Leader {
         requests.open_for(Some(epoch.number));
         let mut applier = LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max());
         let scheduler = Scheduler::new(epoch, &state, edges, host.runtime.now());
-        let follows_leap = state.follows_leap(epoch.number) && !epoch.term.is_repair();
+        let follows_renumbering = state.follows_renumbering(epoch.number) && !epoch.term.is_repair();
         let control = Control::resume(host, state);
-        if follows_leap {
+        if follows_renumbering {
             applier.take_whole_log(LogEnd::new(&control));
         }
         Self {
@@ -147,7 +147,7 @@ impl Leader {
             completing: None,
             pairing: None,
             committing: None,
-            meeting: None,
+            consistency_check: None,
             waited: Duration::ZERO,
         }
     }
@@ -201,9 +201,9 @@ impl Leader {
 
     /// Whether the next superstep is certain to begin, and may do so while this one is being logged as complete.
     ///
-    /// A pin, a new term and the report of a meeting need a complete superstep.
+    /// A pin, a new term and the report of a consistency check need a complete superstep.
     pub(crate) fn may_overlap(&self, plan: &SuperstepPlan) -> bool {
-        let is_reported = plan.is_meeting && self.epoch.replicas > 1;
+        let is_reported = plan.is_consistency_check && self.epoch.replicas > 1;
         let is_ordinary = plan.pins.is_empty() && plan.amendment.is_none() && !is_reported;
         is_ordinary && matches!(self.applier.await_record().now_or_never(), Some(Ok(())))
     }
@@ -242,12 +242,12 @@ impl Leader {
 
     /// Follows up a staged superstep, given the inbox with the workers' reports, and the digest of its results.
     pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
-        if summary.is_meeting && self.epoch.replicas > 1 {
+        if summary.is_consistency_check && self.epoch.replicas > 1 {
             let Stamp { superstep, cutoff, vertices, .. } = summary.stamp;
             let graph_checksum = summary.edge_checksum.wrapping_add(summary.activity_checksum);
             let digest = mix_all([results_digest, graph_checksum, vertices]);
             let arrival = Arrival { replica: self.epoch.replica, epoch: self.epoch.number, superstep, digest };
-            self.meeting = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
+            self.consistency_check = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
         }
         if let Some(commit) = self.scheduler.conclude(summary, reports.sum()) {
             self.committing = Some(Task::spawn(&*self.host.runtime, commit.log(self.control.clone()).map(drop)));

@@ -57,10 +57,10 @@ pub(crate) struct SuperstepPlan {
     pub has_news: bool,
     /// Whether it brings an import large enough for a full run, beside which a stall of seconds would go unnoticed.
     pub has_import: bool,
-    /// Whether it ends at a meeting.
-    pub is_meeting: bool,
+    /// Whether it ends at a consistency check.
+    pub is_consistency_check: bool,
     /// Whether it passes over a cutoff that another replica may show.
-    pub is_leap: bool,
+    pub skips_cutoffs: bool,
     pub pins: Vec<PinId>,
     pub barrier: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.

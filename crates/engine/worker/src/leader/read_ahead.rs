@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{Entry, Host, Log, LogError, LogReader, Task, Watched};
 use tidewater_model::hash::checksum;
 use tidewater_model::{Attributed, Dating, Omission, Position, Record, Update};
@@ -55,7 +55,7 @@ impl ReadAhead {
         let resume = (sequencer.position(), last_checksum);
         let after = sequencer.position() - u64::from(last_checksum.is_some());
         let reader = match control.cluster().filter(|_| !sequencer.undos_ahead().is_empty()) {
-            Some(cluster) => BeforeLeaps(cluster).replay_after(host, after),
+            Some(cluster) => BeforeTimeJumps(cluster).replay_after(host, after),
             None => host.updates.read_after(after),
         };
         let is_earlier = |it: &RecordId| it.position > control.restored_cutoff() && it.position < sequencer.position();
@@ -141,7 +141,7 @@ impl Decoder {
     }
 }
 
-/// The last applied record may be one that any log could have there, such as a meeting. Nothing needs a record id
+/// The last applied record may be one that any log could have there, such as a consistency check. Nothing needs a record id
 /// from before it, so one that is trimmed or cannot be read stops nothing.
 async fn check_record_id(host: Host, record_id: Option<RecordId>) -> Result<(), EpochError> {
     let Some(record_id) = record_id else { return Ok(()) };
@@ -230,10 +230,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn another_log_is_noticed_though_it_has_a_meeting_where_the_checkpoint_ends() {
+    fn another_log_is_noticed_though_it_has_a_consistency_check_where_the_checkpoint_ends() {
         let flag = |id| Record::Batch(Batch::numbered(Source::new("analyst").unwrap(), 0, [Change::Flag(id)]));
         let mut sequencer = Sequencer::default();
-        for (record, position) in [flag(1), Record::Meeting].into_iter().zip(1..) {
+        for (record, position) in [flag(1), Record::ConsistencyCheck].into_iter().zip(1..) {
             sequencer.reach(position, checksum(0, &record.encode()));
             sequencer.admit(record, None, &tidewater_protocol::settings::Settings::default(), |_, _| ());
         }
@@ -242,7 +242,7 @@ mod tests {
         for (first, is_same) in [(flag(1), true), (flag(2), false)] {
             let cluster = MemoryCluster::default();
             let outcome = cluster.block_on(async {
-                for record in [first, Record::Meeting, flag(3)] {
+                for record in [first, Record::ConsistencyCheck, flag(3)] {
                     cluster.host().updates.append(record.encode()).await.unwrap();
                 }
                 ReadAhead::start(&cluster.host(), &sequencer, &control, u64::MAX).wait(3).await

@@ -27,7 +27,7 @@ pub(super) struct Scheduler {
     /// Among several replicas, the numbers of the last declared cutoff, unless no superstep of this epoch can have it.
     turns: Option<Turns>,
     /// The number that a lone replica counts on from, if it is higher than the last.
-    leap: Superstep,
+    renumbering: Superstep,
     /// The last superstep that this epoch or an earlier one declared.
     declared: Declaration,
     /// The last superstep that this epoch completed.
@@ -36,8 +36,8 @@ pub(super) struct Scheduler {
     inherited_edges: u64,
     /// The requests that the present superstep will answer.
     pin_requests: Vec<PinRequest>,
-    /// Those that wait for a meeting.
-    meeting_pin_requests: Vec<PinRequest>,
+    /// Those that wait for a consistency check.
+    consistency_check_pin_requests: Vec<PinRequest>,
     pins_granted: u64,
     checkpoints: Planner,
     pacing: Pacing,
@@ -53,12 +53,15 @@ impl Scheduler {
             is_term_new: false,
             replica: epoch.replica,
             turns: control.turns_of(control.inherited_by(epoch).cutoff),
-            leap: control.leap_of(epoch.number).filter(|_| control.numbering() == Numbering::Counted).unwrap_or(0),
+            renumbering: control
+                .renumbering_of(epoch.number)
+                .filter(|_| control.numbering() == Numbering::Counted)
+                .unwrap_or(0),
             declared: control.inherited_by(epoch),
             previous: None,
             inherited_edges,
             pin_requests: Vec::new(),
-            meeting_pin_requests: Vec::new(),
+            consistency_check_pin_requests: Vec::new(),
             pins_granted: epoch.term.first_serial(),
             checkpoints: Planner::new(epoch),
             pacing: Pacing::new(now),
@@ -70,8 +73,8 @@ impl Scheduler {
     /// Goes on after a repair, from a superstep of an earlier term that every survivor has staged.
     pub(super) fn resume(&mut self, summary: &Arc<Summary>, term: u64, control: &ControlState) {
         // Each term since may have used one number that the control log never accepted.
-        self.leap = self.declared.superstep.max(summary.stamp.superstep) + (self.term - term);
-        // Among replicas a number goes by its cutoff, so there is none to leap to.
+        self.renumbering = self.declared.superstep.max(summary.stamp.superstep) + (self.term - term);
+        // Among replicas a number goes by its cutoff, so there is none to jump to.
         let Stamp { superstep, cutoff, .. } = summary.stamp;
         if control.numbering() != Numbering::Counted && superstep > self.declared.superstep {
             (self.declared, self.turns) =
@@ -144,8 +147,9 @@ impl Scheduler {
     /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
     pub(super) fn begin(&mut self, pin_requests: Vec<PinRequest>) -> bool {
         self.pin_requests = pin_requests;
-        self.meeting_pin_requests.retain(|request| !request.reply.is_canceled());
-        self.meeting_pin_requests.extend(self.pin_requests.extract_if(.., |it| it.moment == PinMoment::Meeting));
+        self.consistency_check_pin_requests.retain(|request| !request.reply.is_canceled());
+        self.consistency_check_pin_requests
+            .extend(self.pin_requests.extract_if(.., |it| it.moment == PinMoment::ConsistencyCheck));
         self.is_first() || self.pin_requests.iter().any(|request| request.moment == PinMoment::FullRun)
     }
 
@@ -164,8 +168,8 @@ impl Scheduler {
             is_large,
             is_portion,
             is_behind: has_backlog,
-            is_meeting,
-            is_leap,
+            is_consistency_check,
+            skips_cutoffs,
         } = applied;
         // After a repair, the workers may be behind the last declaration.
         let is_undone = self.previous.as_ref().is_some_and(|previous| previous.stamp.cutoff < self.declared.cutoff);
@@ -175,7 +179,7 @@ impl Scheduler {
             let last = floor.max(self.declared.superstep);
             turns.map_or(Some(last + 1), |turns| turns.next(last, self.replica))
         };
-        let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
+        let floors = [self.renumbering.max(control.declared().superstep), control.declared().superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, record_id };
         self.turns = turns;
@@ -196,8 +200,8 @@ impl Scheduler {
             self.catch_up = CatchUp::BEGUN;
         }
         self.catch_up.begin_superstep(is_portion);
-        if is_meeting {
-            self.pin_requests.append(&mut self.meeting_pin_requests);
+        if is_consistency_check {
+            self.pin_requests.append(&mut self.consistency_check_pin_requests);
         }
         if is_large {
             self.checkpoints.note_import();
@@ -217,8 +221,8 @@ impl Scheduler {
             stream_time,
             has_news,
             has_import,
-            is_meeting,
-            is_leap,
+            is_consistency_check,
+            skips_cutoffs,
             pins: self.next_pins().take(self.pin_requests.len()).collect(),
             barrier: if may_checkpoint { self.checkpoints.barrier(cutoff, now) } else { None },
             committed_base: committed.map_or(0, |newest| newest.base),

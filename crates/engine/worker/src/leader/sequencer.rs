@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
-use tidewater_model::leap::LeapState;
+use tidewater_model::time_jump::TimeJumpState;
 use tidewater_model::{
     Batch, BulkChunk, Change, Dating, Edge, Fields, Forgotten, Inserts, Position, Record, Sender, Source, SourceChange,
     Time, Window,
@@ -19,8 +19,8 @@ use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
 use tidewater_protocol::sources::{Appendix, FileHistory, Losses, OpenImport, Sources, Supply, is_among};
 
-use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
+use super::time_jump_guard::TimeJumpGuard;
 
 /// Which calls are inside the window at some stream time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ pub struct Sequencer {
     /// Copied on write, so that a checkpoint costs the superstep only a pointer.
     sources: Arc<Sources>,
     /// Only with a window, and if an earlier release has logged a dated record.
-    leap_guard: Option<LeapGuard>,
+    time_jump_guard: Option<TimeJumpGuard>,
     /// The undos that are still to be reached, in order. The rows of their files use their ids, and do nothing else.
     #[serde(skip)]
     undos_ahead: Arc<[LoggedUndo]>,
@@ -149,7 +149,7 @@ impl<'de> Deserialize<'de> for Sequencer {
 impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
-        // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
+        // Version 7 ends before the jump guard, and version 8 before that guard's last field. These bytes say `None` for
         // either, and for all that `Stored` has after it, and are otherwise left unread.
         bytes.extend([0; 6]);
         take(&mut &*bytes)
@@ -227,18 +227,18 @@ impl Sequencer {
         self.stream_time.get() as Time
     }
 
-    /// The calls that wait, and all else that decides whether stream time may leap.
-    pub fn leap_state(&self) -> Option<LeapState> {
-        self.leap_guard.clone().map(Into::into)
+    /// The calls that wait, and all else that decides whether stream time may jump.
+    pub fn time_jump_state(&self) -> Option<TimeJumpState> {
+        self.time_jump_guard.clone().map(Into::into)
     }
 
     pub(super) fn describe_time(&self) -> StreamTime {
-        let guard = self.leap_guard.as_ref();
+        let guard = self.time_jump_guard.as_ref();
         StreamTime {
             time: self.stream_time(),
             is_advanced: self.advanced_to == Some(self.stream_time()),
-            is_live: guard.is_some_and(LeapGuard::is_live),
-            waiting: guard.and_then(LeapGuard::waiting),
+            is_live: guard.is_some_and(TimeJumpGuard::is_live),
+            waiting: guard.and_then(TimeJumpGuard::waiting),
         }
     }
 
@@ -356,8 +356,8 @@ impl Sequencer {
             apply(change, fields);
         };
         if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
-            let is_new = self.leap_guard.is_none();
-            let guard = self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before));
+            let is_new = self.time_jump_guard.is_none();
+            let guard = self.time_jump_guard.get_or_insert_with(|| TimeJumpGuard::new(window, time_before));
             if !sender.is_released() {
                 guard.leave_released_rule(window, time_before, &self.sources, is_new);
             }
@@ -374,10 +374,10 @@ impl Sequencer {
             Record::Omitted(omission) if omission.may_lose_a_batch() => {
                 Arc::make_mut(&mut self.sources).note_skipped_updates(self.position.get());
             }
-            Record::Omitted(_) | Record::Meeting | Record::Restored => {}
+            Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
         }
         let time = self.stream_time();
-        if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
+        if let Some((guard, window)) = self.time_jump_guard.as_mut().zip(settings.window) {
             let mut judge = guard.judge(window, if admitted.is_some() { time_before } else { time }, dating);
             if let Some((slices, AdmittedChunk { chunk, repeats, .. })) = &admitted {
                 judge.count_chunk(slices, new_rows(chunk, repeats), time);
@@ -410,7 +410,7 @@ impl Sequencer {
     ) {
         let (mut now, position) = (self.stream_time(), self.position());
         let withheld = Vec::from_iter(batch.sources.iter().positions(|source| self.is_withheld(source)));
-        let guard = self.leap_guard.as_mut().zip(settings.window);
+        let guard = self.time_jump_guard.as_mut().zip(settings.window);
         let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
         let marks_max = settings.limits.skipped_marks_max;
         Arc::make_mut(&mut self.sources).admit_batch(position, batch, marks_max, |index, change| {

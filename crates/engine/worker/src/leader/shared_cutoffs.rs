@@ -1,7 +1,7 @@
 //! Where one of several replicas ends its supersteps: only at the cutoffs that the control log lists.
 //!
 //! A replica that has reached the newest cutoff proposes the next, so the quickest waits for no other. The others take
-//! the listed cutoffs in turn, and *leap* over some if they fall too far behind.
+//! the listed cutoffs in turn, and *skip* over some if they fall too far behind.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,9 +15,9 @@ use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use crate::limits::leader_shared_cutoffs::{CATCH_UP_MAX, LEAP_WAVES_MAX};
+use crate::limits::leader_shared_cutoffs::{CATCH_UP_MAX, SKIP_WAVES_MAX};
 
-/// The pace is the median of this many supersteps, so that one stall does not cause a leap.
+/// The pace is the median of this many supersteps, so that one stall does not cause a skip.
 const SUPERSTEPS_TIMED: usize = 5;
 
 /// One leader's way along the list of cutoffs.
@@ -66,7 +66,7 @@ impl SharedCutoffs {
         let in_turn = self.steps_in_turn();
         // Nobody waits for a superstep of a replica that is out of step, and a larger one costs less for each update.
         let is_in_step = self.control.read(|state| state.is_in_step(self.epoch.replica));
-        let waves = if is_in_step { 1 } else { LEAP_WAVES_MAX.min(self.epoch.members.len() as u64) };
+        let waves = if is_in_step { 1 } else { SKIP_WAVES_MAX.min(self.epoch.members.len() as u64) };
         let reach = position + read.saturating_sub(position) * waves;
         self.agree(wanted, |cutoffs| choose(cutoffs, position, reach, in_turn)).await
     }
@@ -87,15 +87,15 @@ impl SharedCutoffs {
             .1
     }
 
-    /// Takes note of a superstep's cutoff. Returns whether the superstep leaps.
+    /// Takes note of a superstep's cutoff. Returns whether the superstep skips.
     pub(super) fn note_cutoff(&mut self, cutoff: Position) -> bool {
         let last = self.last.replace(cutoff).filter(|&last| last < cutoff);
-        let is_leap =
+        let skips_cutoffs =
             last.is_some_and(|last| !self.control.read(|state| state.cutoffs().are_consecutive(last, cutoff)));
-        if is_leap {
-            tracing::debug!(name: "leaps", last, cutoff, "this replica has fallen behind, and passes over cutoffs");
+        if skips_cutoffs {
+            tracing::debug!(name: "skips of cutoffs", last, cutoff, "this replica has fallen behind, and passes over cutoffs");
         }
-        is_leap
+        skips_cutoffs
     }
 
     /// Takes note that the last superstep is over, and its migration too.
@@ -161,7 +161,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_replica_leaps_only_over_the_oldest_cutoffs_and_no_further_than_it_has_read() {
+    fn a_replica_skips_only_over_the_oldest_cutoffs_and_no_further_than_it_has_read() {
         let mut cutoffs = Cutoffs::default();
         (0..5).for_each(|step| cutoffs.propose(10 * step, 10 * step + 10));
         for (position, read, in_turn, chosen) in [
@@ -177,7 +177,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_is_out_of_step_leaps_by_a_wave_for_each_worker() {
+    fn a_replica_that_is_out_of_step_skips_by_a_wave_for_each_worker() {
         for (workers, met, chosen) in [(3, 0, 40), (20, 0, 90), (20, 1, 20)] {
             let epoch = Arc::new(Epoch { replicas: 2, ..Epoch::on_machines(0..workers) });
             let replica = ReplicaState { epoch: Some(Arc::clone(&epoch)), declarations: 2, met, ..Default::default() };

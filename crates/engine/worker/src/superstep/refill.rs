@@ -1,6 +1,6 @@
 //! The loading in a repair: each lost share is loaded from the store and its tail, and nothing else is loaded.
 //!
-//! A stand-in loads the share of its rank. A share that no stand-in takes is loaded by the holder of its tail, who shares
+//! A replacement loads the share of its rank. A share that no replacement takes is loaded by the holder of its tail, who shares
 //! it out. Meanwhile the survivors undo what came after the stable superstep. `journal/refills.md` has the reasons.
 
 use itertools::Itertools;
@@ -23,14 +23,14 @@ const NO_TAIL: EpochError = EpochError::CannotRepair("a lost worker's tail was l
 /// What one worker has to do with the lost shares.
 pub(super) struct Tasks {
     loss: Loss,
-    /// That of its own rank, if it is a stand-in, after the rank of the worker that has held it.
+    /// That of its own rank, if it is a replacement, after the rank of the worker that has held it.
     inherited: Option<(Rank, Share)>,
     /// Those that it is to share out, by their ranks.
     orphans: Vec<(Rank, Share)>,
 }
 
 impl Driver<'_> {
-    /// One exchange tells stand-ins of the stable superstep and of their shares, and everyone of who has which tail.
+    /// One exchange tells replacements of the stable superstep and of their shares, and everyone of who has which tail.
     pub(super) async fn assign_shares(&mut self, survivors: &[Rank]) -> Result<(Stable, Tasks), EpochError> {
         let (epoch, rank) = (self.peers.epoch(), self.peers.rank());
         let is_lost = |rank: &Rank| !survivors.contains(rank);
@@ -79,7 +79,7 @@ impl Driver<'_> {
             let graph = self.load(self.peers.rank(), &share, holder, timer).await?;
             (self.core, self.tails) = (self.worker.cores.open(self.peers, graph), Tails::inheriting(share));
             timer.end("index");
-            tracing::debug!(name: "shares that stand-ins loaded", "loaded the share of its rank");
+            tracing::debug!(name: "shares that replacements loaded", "loaded the share of its rank");
         }
         self.checkpointer.resume(self.tails.own_share(), self.core.graph())?;
         self.tails.resume(self.core.graph());

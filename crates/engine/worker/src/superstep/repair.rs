@@ -5,7 +5,7 @@
 //! staged or is within the next, which it undoes. Only a staged superstep is ever shown, so none that was shown is undone.
 //!
 //! A worker that was replaced while it was frozen or cut off may be called back. It has no say in which superstep is
-//! stable, since the others may have settled that meanwhile. If it has that one it is a survivor, and otherwise a stand-in.
+//! stable, since the others may have settled that meanwhile. If it has that one it is a survivor, and otherwise a replacement.
 
 use std::sync::Arc;
 
@@ -190,7 +190,7 @@ impl Driver<'_> {
         }
         let emptied = Vec::from_iter(self.peers.epoch().ranks().filter(|rank| !survivors.contains(rank)));
         let (stable, mut outbox) = (&stable.summary, Outbox::default());
-        self.publisher.hand_over(self.peers, &emptied, &mut outbox);
+        self.publisher.send_buckets(self.peers, &emptied, &mut outbox);
         outbox.add(BytesSent::of(self.peers));
         self.core.report_moves(&mut outbox);
         let inbox = self.core.serving(self.peers.exchange_in_bulk(outbox)).await?;
@@ -206,7 +206,7 @@ impl Driver<'_> {
 }
 
 /// Whether every bucket has a holder of the `stable` term among the `survivors`. A coordinator goes by the last term that
-/// it logged, whose handover may have been undone. Lost rows would be missed later, but a lost ranking would not.
+/// it logged, whose transfer may have been undone. Lost rows would be missed later, but a lost ranking would not.
 fn has_all_results(survivors: &[Rank], stable: &Epoch) -> bool {
     stable.buckets().runs().iter().all(|run| run.holders.ranks().any(|rank| survivors.contains(&rank)))
 }

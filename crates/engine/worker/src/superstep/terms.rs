@@ -71,8 +71,8 @@ impl Driver<'_> {
         let Self { worker, peers, core, publisher, .. } = self;
         let epoch = Arc::clone(peers.epoch());
         let mut outbox = Outbox::default();
-        core.hand_over(peers, &mut outbox);
-        publisher.hand_over(peers, &[], &mut outbox);
+        core.send_buckets(peers, &mut outbox);
+        publisher.send_buckets(peers, &[], &mut outbox);
         let inbox = peers.exchange(outbox).await?;
         core.take_over(&inbox)?;
         publisher.take_over(&inbox)?;

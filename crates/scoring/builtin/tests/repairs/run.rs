@@ -149,7 +149,7 @@ impl Run {
         let Self { seed, superstep, .. } = *self;
         async move |Node { peers, worker, .. }| {
             if is_handing_over {
-                worker.hand_over(peers).await?;
+                worker.send_buckets(peers).await?;
             }
             worker.migrate(peers).await?;
             worker.superstep(peers, seed, superstep).await

@@ -49,10 +49,10 @@ impl Worker {
     }
 
     /// The first exchange of a planned term.
-    pub async fn hand_over(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
+    pub async fn send_buckets(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
-        self.shard.hand_over(peers, &mut outbox);
-        self.programs.hand_over(peers, &mut outbox);
+        self.shard.send_buckets(peers, &mut outbox);
+        self.programs.send_buckets(peers, &mut outbox);
         let inbox = peers.exchange(outbox).await?;
         self.shard.take_over(&inbox)?;
         self.programs.take_over(&inbox)

@@ -1,4 +1,4 @@
-//! Noticing logs that have gone back on most seats at once, or that a rebuild has replaced.
+//! Noticing logs that have gone back on most voters at once, or that a rebuild has replaced.
 //!
 //! The active coordinator tells the store every second what the last records of both logs are, and every coordinator
 //! holds the logs against that. No write waits for it, so the last second can be lost unnoticed. But one that starts

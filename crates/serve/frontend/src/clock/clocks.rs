@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_model::Time;
-use tidewater_model::leap::released_lead_max;
+use tidewater_model::time_jump::released_lead_max;
 use tidewater_protocol::control::TimeNote;
 
 use super::runs::Run;
@@ -124,14 +124,14 @@ struct Stream {
 }
 
 impl Stream {
-    /// How far clocks may leap and still be followed.
+    /// How far clocks may jump and still be followed.
     fn step_ms(self) -> i64 {
         (100 * i64::from(self.window)).max(WRONG_MS as i64)
     }
 
     /// Whether clocks have gone too far from an `old` time to be followed. All of them may be one machine's, and a
-    /// clock that was set looks just like the pause of a virtual machine. Only the stream can bear such a leap out.
-    fn forbids_leap(self, old: Reading, new: Reading) -> bool {
+    /// clock that was set looks just like the pause of a virtual machine. Only the stream can bear such a jump out.
+    fn forbids_jump(self, old: Reading, new: Reading) -> bool {
         let step_ms = self.step_ms();
         let is_borne_out = |stream: Reading| if new > old { new.0 - stream.0 } else { stream.0 - new.0 } <= step_ms;
         (new.0 - old.0).abs() > step_ms && !self.reached.is_some_and(is_borne_out)
@@ -250,7 +250,7 @@ impl Clocks {
     /// The same, or else a time that is near enough whichever clock is right, since they are all within `leeway`.
     pub(super) fn rough_present(&self, own: Reading, now: Duration, leeway: Time) -> Option<Time> {
         let leeway_ms = WRONG_MS.max(1000 * u64::from(leeway));
-        let is_usable = |&reading: &Reading| !self.has_jumped(own) && !self.is_leap(reading);
+        let is_usable = |&reading: &Reading| !self.has_jumped(own) && !self.is_jump(reading);
         let rough = || median_within(&self.witnesses(), leeway_ms).filter(is_usable);
         self.present(own, now).or_else(|| Some(rough()?.time(now)))
     }
@@ -278,14 +278,14 @@ impl Clocks {
 
     /// A time that is not in the future, whichever machine's clock is wrong.
     pub(super) fn surely_reached(&self, stream_time: Time, now: Duration) -> Time {
-        // After a leap, either the old time or the new one is right.
-        let has_leapt = self.verdict().is_some_and(|reading| self.is_leap(reading));
-        let old = self.precedent().filter(|_| has_leapt).map(|old| old.reading);
+        // After a jump, either the old time or the new one is right.
+        let is_after_jump = self.verdict().is_some_and(|reading| self.is_jump(reading));
+        let old = self.precedent().filter(|_| is_after_jump).map(|old| old.reading);
         let readings = self.readings.values().copied().chain(old);
         let Some((earliest, latest)) = readings.clone().min().zip(readings.max()) else { return 0 };
         // Clocks that differ are not one clock, so one of them is right, and the earliest is no later than that. Unless
-        // that has leapt too: clocks that have one bad time server may still be some seconds apart.
-        let is_credible = earliest.0.abs_diff(latest.0) >= WRONG_MS && !self.is_leap(earliest);
+        // that has jumped too: clocks that have one bad time server may still be some seconds apart.
+        let is_credible = earliest.0.abs_diff(latest.0) >= WRONG_MS && !self.is_jump(earliest);
         let by_clocks = if is_credible { earliest.time(now) } else { 0 };
         let known = self.memory().map_or(0, |(note, _)| note.time).max(stream_time);
         // Stream time may be a little ahead, and senders must not be able to walk it on without end.
@@ -355,13 +355,13 @@ impl Clocks {
         machines
     }
 
-    fn is_leap(&self, new: Reading) -> bool {
+    fn is_jump(&self, new: Reading) -> bool {
         let Some(stream) = self.stream else { return false };
         if self.precedent().is_none() && self.may_lack_machines() && !self.is_vouched_for(new, stream) {
             return true;
         }
         let is_doubtful = match self.precedent() {
-            Some(old) => stream.forbids_leap(old.reading, new),
+            Some(old) => stream.forbids_jump(old.reading, new),
             // Across a boot, wrong clocks that agree look just like a long outage. A new cluster has to believe them.
             None => self.last_known().is_some() && !self.replaces_lone_note(new) && !self.outvotes_lone_machine(new),
         };
@@ -449,7 +449,7 @@ impl Clocks {
         let [earlier, later] = self.witnesses()[..] else { return None };
         let (stream, known) = (self.stream?, self.memory().map_or(EARLIEST, |(_, known)| known.max(EARLIEST)));
         let has_passed = |reading| stream.is_far_behind(reading, known);
-        (!self.has_one_machine() && has_passed(earlier) && !has_passed(later) && !self.is_leap(later)).then_some(later)
+        (!self.has_one_machine() && has_passed(earlier) && !has_passed(later) && !self.is_jump(later)).then_some(later)
     }
 
     fn agree(&mut self) -> Option<Reading> {
@@ -466,7 +466,7 @@ impl Clocks {
             let old = precedent.map(|old| old.reading).or_else(recalled);
             return old.filter(|old| is_borne_out(old) && !is_refuted(old));
         };
-        if self.is_leap(reading) {
+        if self.is_jump(reading) {
             return None;
         }
         // Through the loss of a machine, a time that has not changed is still the one that two agreed on.

@@ -9,7 +9,7 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Address, Host, RETRY_PAUSE, Watched};
-use tidewater_model::leap::stride;
+use tidewater_model::time_jump::stride;
 use tidewater_model::{Time, clock_lead_max};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::Member;

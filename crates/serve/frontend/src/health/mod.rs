@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join5};
 use parking_lot::Mutex;
-use tidewater_host::{Host, LogName, LogSeat, PerLog, Task};
+use tidewater_host::{Host, LogName, LogVoter, PerLog, Task};
 use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
@@ -163,7 +163,7 @@ struct Prober {
     /// By replica.
     results: Mutex<[ProbeResults; REPLICAS_MAX]>,
     zone_losses: Mutex<Vec<ZoneLoss>>,
-    seats: Mutex<Option<PerLog<Vec<LogSeat>>>>,
+    voters: Mutex<Option<PerLog<Vec<LogVoter>>>>,
 }
 
 impl Monitor {
@@ -174,7 +174,7 @@ impl Monitor {
             reader: reader.clone(),
             results: Mutex::default(),
             zone_losses: Mutex::default(),
-            seats: Mutex::default(),
+            voters: Mutex::default(),
         });
         let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
@@ -182,7 +182,7 @@ impl Monitor {
             let control = probing.probe_log(Dependency::ControlLog, LogName::Control);
             let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
             let replicas = join_all((0..REPLICAS_MAX).map(of_replica));
-            join5(updates, control, replicas, probing.probe_zones(), probing.probe_seats()).await;
+            join5(updates, control, replicas, probing.probe_zones(), probing.probe_voters()).await;
         });
         Self { prober, _probes: probes }
     }
@@ -207,9 +207,9 @@ impl Monitor {
         self.prober.zone_losses.lock().clone()
     }
 
-    /// The seats of both logs as of a second ago, if the coordinators replicate them.
-    pub fn seats(&self) -> Option<PerLog<Vec<LogSeat>>> {
-        self.prober.seats.lock().clone()
+    /// The voters of both logs as of a second ago, if the coordinators replicate them.
+    pub fn voters(&self) -> Option<PerLog<Vec<LogVoter>>> {
+        self.prober.voters.lock().clone()
     }
 
     /// Leaves out what concerns a shadow, since however well that is, no reader gains from it.
@@ -327,9 +327,9 @@ impl Prober {
         }
     }
 
-    async fn probe_seats(&self) {
-        while let (Some(updates), Some(control)) = join(self.host.updates.seats(), self.host.control.seats()).await {
-            *self.seats.lock() = Some(PerLog { updates, control });
+    async fn probe_voters(&self) {
+        while let (Some(updates), Some(control)) = join(self.host.updates.voters(), self.host.control.voters()).await {
+            *self.voters.lock() = Some(PerLog { updates, control });
             self.host.runtime.sleep(PROBE_PAUSE).await;
         }
     }

@@ -1,4 +1,4 @@
-//! Holding a shadow and a serving replica at one cutoff, which under a stream only a meeting can be.
+//! Holding a shadow and a serving replica at one cutoff, which under a stream only a consistency check can be.
 
 use std::sync::Arc;
 
@@ -17,12 +17,12 @@ pub(super) async fn pin_both(reader: &ReaderState, shadow: usize) -> Result<[Pin
     for _ in 0..ATTEMPTS_MAX {
         let served = selector.view().latest().filter(|it| it.number() != shadow).ok_or(ReadError::Unavailable)?;
         let shadow = selector.view().of(shadow).ok_or(ReadError::Unavailable)?;
-        let pin = |layout| Pin::request(host, control, selector, Arc::clone(layout), PinMoment::Meeting);
+        let pin = |layout| Pin::request(host, control, selector, Arc::clone(layout), PinMoment::ConsistencyCheck);
         let calling = async {
             loop {
                 host.runtime.sleep(CALL_PAUSE).await;
                 // A failure costs only this turn.
-                drop(host.updates.append(Record::Meeting.encode()).await);
+                drop(host.updates.append(Record::ConsistencyCheck.encode()).await);
             }
         };
         let pinning = race(join(pin(served.layout()), pin(shadow.layout())), calling);

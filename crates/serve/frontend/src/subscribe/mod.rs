@@ -1,7 +1,7 @@
 //! Following the crossings of a threshold, from one replica for as long as that keeps up and then from another.
 //!
 //! A feed's place is a superstep, whose number names its replica. Replicas share their cutoffs (`control/cutoffs.rs`), so
-//! any of them can go on from there, unless it has leapt over the next cutoff or forgotten it. If none can, the feed has a gap.
+//! any of them can go on from there, unless it has skipped over the next cutoff or forgotten it. If none can, the feed has a gap.
 
 mod searches;
 

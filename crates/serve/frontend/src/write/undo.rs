@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::{KnownFile, Position, Record, RowClaim, Source, SourceChange, Time, Undo, UndoneFile};
 use tidewater_protocol::control::{ControlRecord, ControlState, LoggedUndo, PointChange, UndoPoint};
@@ -195,7 +195,7 @@ impl ImportedFiles {
         }
         // The log may be trimmed while the copy is listed, but only as far as the copy has come by then.
         let (copy, mut copied, mut is_first) =
-            (BeforeLeaps(self.control.cluster().unwrap_or_default()), point.cutoff(), true);
+            (BeforeTimeJumps(self.control.cluster().unwrap_or_default()), point.cutoff(), true);
         loop {
             let reading = async { host.updates.read_after(copied).next().await };
             match host.runtime.within(LOOK_UP_LIMIT, reading).await {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_cluster::chunk_copy;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{Entry, Host, Store, StoreError};
 use tidewater_model::export::EMPTY_POSITION;
 use tidewater_model::{ClusterId, Omission, Position, Record};
@@ -36,11 +36,11 @@ impl ExportedLog {
             Ok(Record::Bulk(chunk)) => {
                 let stored = match store.get(&chunk.key(self.cluster)).await {
                     Err(StoreError::Missing(_)) => {
-                        store.get(&BeforeLeaps(self.cluster).chunk_key(entry.position)).await
+                        store.get(&BeforeTimeJumps(self.cluster).chunk_key(entry.position)).await
                     }
                     // Without workers, a chunk that has been collected looks like an outage.
                     Err(outage) => {
-                        store.get(&BeforeLeaps(self.cluster).chunk_key(entry.position)).await.or(Err(outage))
+                        store.get(&BeforeTimeJumps(self.cluster).chunk_key(entry.position)).await.or(Err(outage))
                     }
                     outcome => outcome,
                 };

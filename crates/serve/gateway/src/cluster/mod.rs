@@ -8,7 +8,7 @@ pub mod health;
 pub mod named_writes;
 pub mod orders;
 pub mod replicas;
-mod seats;
+mod voters;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -221,12 +221,12 @@ impl Cluster {
 
     /// The copies of the log, if the coordinators keep it.
     pub fn log_status(&self) -> Option<tidewater_api::LogStatus> {
-        Some(seats::describe(&self.monitor.get()?.seats()?))
+        Some(voters::describe(&self.monitor.get()?.voters()?))
     }
 
-    /// The seats of the update log, as of a second ago.
-    pub fn update_seats(&self) -> Vec<tidewater_host::LogSeat> {
-        self.monitor.get().and_then(Monitor::seats).map_or_else(Vec::new, |seats| seats.updates)
+    /// The voters of the update log, as of a second ago.
+    pub fn update_voters(&self) -> Vec<tidewater_host::LogVoter> {
+        self.monitor.get().and_then(Monitor::voters).map_or_else(Vec::new, |voters| voters.updates)
     }
 
     /// What the loss of each zone would cost.

@@ -62,14 +62,17 @@ fn why_out_of_step(health: &Health) -> String {
     if health.is_up_to_date() { "it has yet to catch up with the log".into() } else { health.to_string() }
 }
 
-/// The last meeting at which this replica's present epoch had the same digest as another replica.
+/// The last consistency check at which this replica's present epoch had the same digest as another replica.
 fn agreed_cutoff(state: &ControlState, replica: usize) -> Option<u64> {
     let epoch = state.replica(replica).epoch_number();
-    let agreed = state.meetings().iter().rfind(|meeting| {
-        let own = meeting.arrivals.iter().chain(&meeting.shadow).find(|arrival| arrival.epoch == epoch);
-        own.is_some_and(|own| meeting.arrivals.iter().any(|it| it.replica != replica && it.digest == own.digest))
+    let agreed = state.consistency_checks().iter().rfind(|consistency_check| {
+        let own =
+            consistency_check.arrivals.iter().chain(&consistency_check.shadow).find(|arrival| arrival.epoch == epoch);
+        own.is_some_and(|own| {
+            consistency_check.arrivals.iter().any(|it| it.replica != replica && it.digest == own.digest)
+        })
     });
-    agreed.map(|meeting| meeting.cutoff)
+    agreed.map(|consistency_check| consistency_check.cutoff)
 }
 
 /// What an operator must know about the replicas, if anything, though results may well be up to date.

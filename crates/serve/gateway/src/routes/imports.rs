@@ -44,7 +44,7 @@ pub async fn begin(
         let detail = format!("an import has from 1 to {} `sources`", Import::SOURCES_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    writes.chunks.ensure_room(cluster.writer(START_WAIT).await?, rows, in_batches, &cluster.update_seats()).await?;
+    writes.chunks.ensure_room(cluster.writer(START_WAIT).await?, rows, in_batches, &cluster.update_voters()).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), sources.iter().cloned());
     change_source(&writes, &caller, intent, SourceChange::BeginImport(Import { sources, rows, latest })).await
 }

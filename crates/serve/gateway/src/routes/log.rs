@@ -12,7 +12,7 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tidewater_api::{BINARY, LogEnd, Wanted};
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::BeforeLeaps;
+use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{Entry, LogReader};
 use tidewater_model::Position;
 use tidewater_model::export::frame_length;
@@ -69,10 +69,10 @@ pub async fn log(
     let lease = account.take(Resource::Exports, 1)?;
     let mut reader = cluster.update_log().await?.read_after(after);
     // Any other request must be refused at once if it begins in the trimmed part, and not where the copy ends.
-    let leads_to_leap =
+    let leads_to_time_jump =
         |state: &ControlState| state.ways_back().any(|way| way.starts[0] <= after && cutoff <= way.last);
-    if control.read(|state| leads_to_leap(state) || state.holds_undo_point_at(after)) {
-        reader = BeforeLeaps(id).read_after(control.host(), after);
+    if control.read(|state| leads_to_time_jump(state) || state.holds_undo_point_at(after)) {
+        reader = BeforeTimeJumps(id).read_after(control.host(), after);
     }
     // The first record is read while a trimmed log can still be refused in words.
     let first = if cutoff > after { Some(next_entry(&mut *reader).await?) } else { None };

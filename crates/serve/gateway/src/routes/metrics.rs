@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidewater_api::{LogStatus, ReplicaStatus, SeatState, SeatStatus};
+use tidewater_api::{LogStatus, ReplicaStatus, VoterState, VoterStatus};
 use tidewater_frontend::{Answer, Reader};
 use tidewater_protocol::control::{Cause, ControlState, WorkerStatus};
 use tidewater_protocol::results::{Summary, Traffic};
@@ -74,7 +74,11 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
         let is_held = reader.control().read(|state| state.ways_back().next().is_some());
-        gauge("stream_time_leapt", "1 while the graph from before an earlier release's leap is kept", is_held.into());
+        gauge(
+            "stream_time_leapt",
+            "1 while the graph from before an earlier release's time jump is kept",
+            is_held.into(),
+        );
         let differences = reader.control().read(|state| state.refused_epochs().len());
         gauge("result_differences", "Epochs whose results have differed from another replica's", differences as f64);
         gauge("wrong_clocks", "Nodes whose clocks differ from the agreed time", reader.wrong_clocks().len() as f64);
@@ -164,19 +168,19 @@ fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
 
 fn describe_log(registry: &mut Registry, log: Option<LogStatus>) {
     let mut count = |name, help, count: usize| registry.register(name, help, ConstGauge::new(count as f64));
-    let (seats, at_work) = log.as_ref().map_or((0, 0), |log| (log.seats.len(), log.seats_at_work));
-    count("log_seats", "The coordinators that keep a copy of a replicated log", seats);
-    count("log_seats_at_work", "Coordinators whose copy of the log takes new records", at_work);
+    let (voters, at_work) = log.as_ref().map_or((0, 0), |log| (log.voters.len(), log.voters_at_work));
+    count("log_voters", "The coordinators that keep a copy of a replicated log", voters);
+    count("log_voters_at_work", "Coordinators whose copy of the log takes new records", at_work);
     let Some(log) = log else { return };
     count("log_copies", "On how many disks a write is before it is acknowledged", log.copies);
-    let mut gauge = |name, help, figure: fn(&SeatStatus) -> i64| {
+    let mut gauge = |name, help, figure: fn(&VoterStatus) -> i64| {
         let family = Family::<[(&str, String); 1], Gauge>::default();
-        log.seats.iter().for_each(|it| _ = family.get_or_create(&[("seat", label(&it.address))]).set(figure(it)));
+        log.voters.iter().for_each(|it| _ = family.get_or_create(&[("voter", label(&it.address))]).set(figure(it)));
         registry.register(name, help, family);
     };
-    gauge("log_seat_at_work", "1 for each seat that takes new records", |it| (it.state == SeatState::AtWork).into());
-    gauge("log_seat_leads", "How many of the two logs each seat leads", |it| it.leads.len() as i64);
-    gauge("log_seat_behind", "The records that each seat lacks", |it| it.behind as i64);
+    gauge("log_voter_at_work", "1 for each voter that takes new records", |it| (it.state == VoterState::AtWork).into());
+    gauge("log_voter_leads", "How many of the two logs each voter leads", |it| it.leads.len() as i64);
+    gauge("log_voter_behind", "The records that each voter lacks", |it| it.behind as i64);
 }
 
 /// A panic's message may name a subscriber, so only the status has that.

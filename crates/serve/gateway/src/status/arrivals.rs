@@ -86,7 +86,7 @@ mod tests {
         let outer = Instant::now();
         assert_eq!(meter.rate(&*log).await, None);
         let inner = Instant::now();
-        for record in [flags(30), flags(12), Record::Meeting.encode()] {
+        for record in [flags(30), flags(12), Record::ConsistencyCheck.encode()] {
             log.append(record).await.unwrap();
         }
         tokio::time::sleep(Duration::from_millis(20)).await;

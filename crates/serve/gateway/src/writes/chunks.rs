@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidewater_api::LARGE_IMPORT_ROWS;
 use tidewater_cluster::chunk_copy;
 use tidewater_frontend::Writer;
-use tidewater_host::{LogSeat, Store};
+use tidewater_host::{LogVoter, Store};
 use tidewater_model::{BulkChunk, ChunkPiece};
 use tidewater_protocol::memory::EndCounts;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -95,7 +95,7 @@ impl Chunks {
         writer: &Writer,
         rows: u64,
         is_in_batches: bool,
-        seats: &[LogSeat],
+        voters: &[LogVoter],
     ) -> Result<(), Refusal> {
         if rows < LARGE_IMPORT_ROWS {
             return Ok(());
@@ -103,7 +103,7 @@ impl Chunks {
         if is_in_batches {
             return ensure_fit(
                 rows,
-                spare_bytes_of_most(seats),
+                spare_bytes_of_most(voters),
                 LOG_DISKS_HAVE,
                 "Make room, or import them with --bulk",
             );
@@ -114,7 +114,7 @@ impl Chunks {
         }
         let advice = "The log keeps a copy of an import unless it is trimmed. Make room, or set `trim_after` if the store \
                       may have the only copy, and leave `imports_in_store_only` unset";
-        ensure_fit(rows, spare_bytes_of_most(seats), LOG_DISKS_HAVE, advice)
+        ensure_fit(rows, spare_bytes_of_most(voters), LOG_DISKS_HAVE, advice)
     }
 
     /// Has the store keep an admitted chunk of an import that has declared so many rows, and logs all of any copy but the
@@ -149,11 +149,11 @@ impl Chunks {
     }
 }
 
-/// The room that a majority of the seats has. One that is silent may have any.
-fn spare_bytes_of_most(seats: &[LogSeat]) -> Option<u64> {
-    let mut spare = Vec::from_iter(seats.iter().map(|seat| if seat.answers { seat.spare_bytes } else { u64::MAX }));
+/// The room that a majority of the voters has. One that is silent may have any.
+fn spare_bytes_of_most(voters: &[LogVoter]) -> Option<u64> {
+    let mut spare = Vec::from_iter(voters.iter().map(|voter| if voter.answers { voter.spare_bytes } else { u64::MAX }));
     spare.sort_unstable();
-    spare.get(seats.len().checked_sub(1)? / 2).copied()
+    spare.get(voters.len().checked_sub(1)? / 2).copied()
 }
 
 fn ensure_fit(rows: u64, spare_bytes: Option<u64>, disks_have: &str, advice: &str) -> Result<(), Refusal> {
@@ -169,14 +169,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_most_seats_together_refuse_an_import() {
-        let most = |seats: &[Option<u64>]| {
-            let seat = |spare: &Option<u64>| LogSeat {
+    fn only_most_voters_together_refuse_an_import() {
+        let most = |voters: &[Option<u64>]| {
+            let voter = |spare: &Option<u64>| LogVoter {
                 answers: spare.is_some(),
                 spare_bytes: spare.unwrap_or(0),
-                ..LogSeat::default()
+                ..LogVoter::default()
             };
-            spare_bytes_of_most(&Vec::from_iter(seats.iter().map(seat)))
+            spare_bytes_of_most(&Vec::from_iter(voters.iter().map(voter)))
         };
         assert_eq!(most(&[Some(9), Some(1), Some(5)]), Some(5));
         assert_eq!(most(&[Some(9), Some(1)]), Some(1));

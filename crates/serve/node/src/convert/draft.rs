@@ -91,7 +91,7 @@ impl Drafter {
                     let has_had_leader = own.end().term > 1;
                     ensure!(
                         !has_had_leader || own.last() <= ends[log],
-                        "its seat has {} to position {}",
+                        "its voter has {} to position {}",
                         describe(log),
                         own.last()
                     );
@@ -150,7 +150,9 @@ impl Service for Drafter {
             let is_last = matches!(step, Step::Install);
             self.take(origin, step).await.inspect(|_| {
                 if is_last {
-                    tracing::info!("this seat has the logs; once `tidewater convert` has succeeded, start it as usual");
+                    tracing::info!(
+                        "this voter has the logs; once `tidewater convert` has succeeded, start it as usual"
+                    );
                 }
             })
         };

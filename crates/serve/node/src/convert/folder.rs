@@ -44,7 +44,7 @@ pub async fn convert_folder(
             !aside.exists() && (seat_dirs(folder).iter().any(|dir| dir.exists()) || folder.join(KEPT).exists());
         ensure!(
             !has_seats,
-            "it has had seats, and has an earlier release's logs again. Take away whichever are out of date"
+            "it has had voters, and has an earlier release's logs again. Take away whichever are out of date"
         );
         set_aside(folder)?;
         if let Err(error) = copy(settings, folder, witness, accepts_loss).await {
@@ -77,7 +77,7 @@ fn set_aside(folder: &Path) -> io::Result<()> {
         if place.is_dir() {
             fs::rename(&place, folder.join(ASIDE).join(name))?;
         }
-        fs::write(place, "A later release keeps this log in the seats beside this file.\n")?;
+        fs::write(place, "A later release keeps this log in the voters beside this file.\n")?;
     }
     [&folder.join(ASIDE), folder].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
 }

@@ -35,7 +35,7 @@ const READ_LIMIT: Duration = Duration::from_secs(120);
 pub fn old_host(settings: &Settings, logs: &LogSpec) -> Result<Host> {
     ensure!(
         !matches!(logs, LogSpec::Replicated(_)),
-        "only Kafka or a folder is converted. For other seats, back up and restore"
+        "only Kafka or a folder is converted. For other voters, back up and restore"
     );
     let open = |name| open_log(logs, name, &Handle::current());
     crate::host_on(settings, open("updates")?, open("control")?)

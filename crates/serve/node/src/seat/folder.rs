@@ -186,7 +186,7 @@ pub async fn keep_seat() -> Result<()> {
     let told = std::env::var(KEEPER_VARIABLE).context("only a coordinator starts this")?;
     let Keeper { number, interface, settings } = toml::from_str(&told)?;
     let (LogPlace::Folder(folder), Some(name)) = (settings.cluster.log_place()?, SEATS.get(number)) else {
-        bail!("no folder has such a seat");
+        bail!("no folder has such a voter");
     };
     let placing = interface.placing(folder.join(name));
     let (seat, address) = placing.take(&settings, number).await?;

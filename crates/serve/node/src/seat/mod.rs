@@ -172,9 +172,9 @@ fn trouble(status: &Status, has_past: bool) -> Option<String> {
     let silent = status.peers.iter().enumerate().filter(|(seat, peer)| !peer.is_live && *seat != status.seat);
     let silent = silent.map(|(_, peer)| &peer.address).join(", ");
     Some(match status {
-        Status { problem: Some(problem), .. } => format!("this seat of the log is not at work: {problem}"),
+        Status { problem: Some(problem), .. } => format!("this voter of the log is not at work: {problem}"),
         Status { leader: Some(_), standing, .. } if standing.is_sure() => return None,
-        Status { leader: Some(_), .. } => "this seat of the log is catching up".into(),
+        Status { leader: Some(_), .. } => "this voter of the log is catching up".into(),
         _ if !silent.is_empty() => format!("the log has no leader, and these coordinators do not answer: {silent}"),
         Status { origin: 0, .. } if !has_past => "the log begins once the coordinators have reached the store".into(),
         _ => "the log has no leader, since too few of the coordinators' disks have it. If it is still in Kafka or a \

@@ -125,7 +125,7 @@ impl OwnSeats {
                 "{} have lost it, and the others may lack acknowledged writes. Put them back, or start with --accept-loss",
                 lost.iter().join(" and ")
             )),
-            Some((dir, problem)) => Some(format!("the seat in {dir} says that {problem}")),
+            Some((dir, problem)) => Some(format!("the voter in {dir} says that {problem}")),
             None => None,
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Quota};
+use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader, LogVoter, Quota};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::{LogFault, PROBE_LIMIT, probe, trial};
 
@@ -103,8 +103,8 @@ impl Log for ObservedLog {
         self.log.is_filling().await
     }
 
-    async fn seats(&self) -> Option<Vec<LogSeat>> {
-        self.log.seats().await
+    async fn voters(&self) -> Option<Vec<LogVoter>> {
+        self.log.voters().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

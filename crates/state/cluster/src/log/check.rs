@@ -1,6 +1,6 @@
 //! Relying on the logs only while a coordinator confirms that they have not gone back.
 //!
-//! Seats outvote one old disk. If most go back together, as when machines are restored from snapshots, only the store's
+//! Voters outvote one old disk. If most go back together, as when machines are restored from snapshots, only the store's
 //! anchors can tell, and a gateway that has run on. A write that was acknowledged before that is found out would take a
 //! lost one's place, and so keep the right disks from being put back.
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, LogSeat, Quota, RETRY_PAUSE, StoreError};
+use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, LogVoter, Quota, RETRY_PAUSE, StoreError};
 use tidewater_model::format::{Format, FormatError, take};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
@@ -111,8 +111,8 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
         self.host.updates.is_filling().await
     }
 
-    async fn seats(&self) -> Option<Vec<LogSeat>> {
-        self.host.updates.seats().await
+    async fn voters(&self) -> Option<Vec<LogVoter>> {
+        self.host.updates.voters().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

@@ -9,10 +9,10 @@ use super::backups::{FinishedBackup, Hold, Restoration};
 use super::chunks::Chunks;
 use super::claims::Configuration;
 use super::completions::Completion;
+use super::consistency_checks::ConsistencyChecks;
 use super::cutoffs::Cutoffs;
 use super::history::PastEpoch;
 use super::lost_writes::LostWrites;
-use super::meetings::Meetings;
 use super::numbering::Numbering;
 use super::replica::{Declaration, ReplicaState};
 use super::retention::Retention;
@@ -135,8 +135,8 @@ impl ControlState {
     }
 
     /// The last few cutoffs at which the replicas were compared.
-    pub fn meetings(&self) -> &Meetings {
-        &self.meetings
+    pub fn consistency_checks(&self) -> &ConsistencyChecks {
+        &self.consistency_checks
     }
 
     /// Every epoch whose results have differed from another replica's. No reader is answered from these.

@@ -127,7 +127,7 @@ impl ControlState {
         })
     }
 
-    /// The same for a rebuild. The seats may lack the records after a replica's older checkpoints, so it is also given
+    /// The same for a rebuild. The voters may lack the records after a replica's older checkpoints, so it is also given
     /// those of the other replicas, disputed ones and shadows apart, and a backup's that no epoch has taken over yet.
     pub fn held_for_rebuild(&self) -> Option<Held> {
         let mut held = self.held(0, 0)?;
@@ -145,7 +145,7 @@ impl ControlState {
     /// The checkpoints that are kept for holds and undos, whether or not a replica keeps them too.
     pub fn held_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         let points = self.undo_points().iter().filter_map(|point| point.checkpoint.as_ref());
-        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.checkpoints_before_leaps()).chain(points)
+        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.checkpoints_before_time_jumps()).chain(points)
     }
 
     /// The update log must be kept from here on, if a backup or a verification is under way.
@@ -200,11 +200,11 @@ impl ControlState {
         self.restoration = Some(restoration);
     }
 
-    /// The newest, and then those from before a leap, from which a backup up to an earlier position starts.
+    /// The newest, and then those from before a time jump, from which a backup up to an earlier position starts.
     fn checkpoints_to_hold(&self) -> Vec<Checkpoint> {
         let newest = self.newest_checkpoints(Position::MAX);
         let mut checkpoints = Vec::from_iter(self.without_outdated(newest.iter()).take(CHECKPOINTS_HELD).cloned());
-        for held in self.checkpoints_before_leaps() {
+        for held in self.checkpoints_before_time_jumps() {
             if checkpoints.last().is_none_or(|oldest| held.cutoff < oldest.cutoff) {
                 checkpoints.push(held.clone());
             }

@@ -15,8 +15,8 @@ use crate::epoch::{Epoch, Member};
 use crate::settings::Settings;
 use crate::term::Term;
 
-/// A replica borrows checkpoints that are this many meetings newer than its own, since that saves replaying the log.
-const BORROWING_MEETINGS: usize = 6;
+/// A replica borrows checkpoints that are this many consistency checks newer than its own, since that saves replaying the log.
+const BORROWING_CONSISTENCY_CHECKS: usize = 6;
 
 /// What a coordinator has been told that the cluster should be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub struct Role {
 impl ControlState {
     /// Whether a replica keeps up with the log, so that it could carry the cluster alone.
     ///
-    /// One of several must have reached a meeting since it began or was repaired, and since the coordinator last found
-    /// it late or stopped. A lone replica has no meetings, and need only have recovered.
+    /// One of several must have reached a consistency check since it began or was repaired, and since the coordinator last found
+    /// it late or stopped. A lone replica has no consistency checks, and need only have recovered.
     pub fn is_in_step(&self, replica: usize) -> bool {
         let state = self.replica(replica);
         let has_met = state.met > state.missed && !state.is_repairing();
@@ -244,7 +244,7 @@ impl ControlState {
         let restored = self.restoration.as_mut().and_then(|restoration| restoration.checkpoint.take());
         let dropped = self.replicas.split_off(epoch.replicas.min(self.replicas.len()));
         self.resize(epoch.replicas);
-        self.leap_with(&epoch);
+        self.renumber_with(&epoch);
         if !epoch.is_shadow && epoch.settings.programs != self.served.programs {
             self.serve(epoch.settings.programs.clone());
         }
@@ -260,7 +260,7 @@ impl ControlState {
         }
         replica.checkpoints.extend(restored);
         dropped.into_iter().for_each(|other| replica.take_checkpoints_of(other));
-        replica.begin(epoch, self.declared, self.meetings.newest_cutoff());
+        replica.begin(epoch, self.declared, self.consistency_checks.newest_cutoff());
         self.stop_disputed_epochs();
     }
 
@@ -273,7 +273,9 @@ impl ControlState {
         let lenders = self.replicas.iter().filter(|it| it.dispute.is_none() && !it.checkpoints.is_empty());
         let lender = lenders.max_by_key(|it| (!it.is_shadow(), it.saved_cutoff()))?;
         let missed = |cutoff| own.saved_cutoff() < Some(cutoff) && Some(cutoff) <= lender.saved_cutoff();
-        let is_far_behind = self.meetings.iter().filter(|meeting| missed(meeting.cutoff)).count() >= BORROWING_MEETINGS;
+        let is_far_behind =
+            self.consistency_checks.iter().filter(|consistency_check| missed(consistency_check.cutoff)).count()
+                >= BORROWING_CONSISTENCY_CHECKS;
         let may_borrow = match own.checkpoints.is_empty() {
             true => own.dispute.is_none() || own.halted.is_some() || !own.holds_log(),
             false if lender.is_shadow() => false,

@@ -13,10 +13,10 @@ use crate::site::Site;
 /// An earlier release's change of the list, while its witnesses handed their anchors over. Nothing waits for it now, and
 /// it is kept only because snapshots have it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Handover {
+pub(super) struct ListChange {
     /// The record that last changed the list.
     pub position: Position,
-    /// Each list that has been in force since the last handover ended.
+    /// Each list that has been in force since the last change of lists ended.
     pub former_lists: Vec<Vec<Address>>,
 }
 
@@ -29,10 +29,10 @@ impl ControlState {
         let present = sorted(self);
         self.starts.forget(|coordinator| former.contains(coordinator) && !present.contains(coordinator));
         if !former.is_empty() && former != present {
-            let handover = self.handover.get_or_insert_default();
-            handover.position = self.position;
-            if !handover.former_lists.contains(&former) {
-                handover.former_lists.push(former);
+            let list_change = self.list_change.get_or_insert_default();
+            list_change.position = self.position;
+            if !list_change.former_lists.contains(&former) {
+                list_change.former_lists.push(former);
             }
         }
     }

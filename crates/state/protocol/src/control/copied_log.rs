@@ -1,4 +1,4 @@
-//! Folding a seat's copy of the control log, which may begin anywhere and have gaps before its last snapshot.
+//! Folding a voter's copy of the control log, which may begin anywhere and have gaps before its last snapshot.
 
 use tidewater_host::Entry;
 use tidewater_model::Position;

@@ -67,7 +67,7 @@ impl ControlState {
         if self.replicas.iter().any(|replica| replica.is_running(epoch)) {
             if self.cutoffs.newest() == 0 {
                 // Earlier arrivals are from release 0.1.0, whose digests of the same results may be others.
-                self.meetings.forget_arrivals();
+                self.consistency_checks.forget_arrivals();
             }
             let newest = self.cutoffs.newest();
             self.cutoffs.propose(after, cutoff);

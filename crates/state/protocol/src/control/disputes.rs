@@ -1,8 +1,8 @@
-//! What follows when serving replicas have different digests at a meeting.
+//! What follows when serving replicas have different digests at a consistency check.
 //!
 //! One of them is wrong, and only a majority can say which. Every replica outside the majority is *disputed*: readers
 //! refuse it, and it recomputes from its own checkpoint. It is served again once it agrees with another at a later
-//! meeting, and it halts if it differs a second time.
+//! consistency check, and it halts if it differs a second time.
 
 use std::cmp::Reverse;
 
@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use super::meetings::{Arrival, Meeting};
+use super::consistency_checks::{Arrival, ConsistencyCheck};
 use super::replica::{Checkpoint, Dismissal, Halt, ReplicaState};
 use super::state::ControlState;
 
@@ -19,7 +19,7 @@ use super::state::ControlState;
 pub struct Dispute {
     /// The epoch whose results differed.
     pub epoch: u64,
-    /// The meeting at which they did.
+    /// The consistency check at which they did.
     pub cutoff: Position,
     /// Whether that epoch was itself a recomputation after an earlier difference.
     pub is_repeated: bool,
@@ -28,7 +28,7 @@ pub struct Dispute {
 /// The checkpoints of disputed replicas, newest first. They are copied only if nothing else has the graph.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DisputedCheckpoints {
-    /// Those from before a meeting at which their replica still agreed with another.
+    /// Those from before a consistency check at which their replica still agreed with another.
     pub agreed: Vec<Checkpoint>,
     /// The rest, whose graphs may be wrong.
     pub doubtful: Vec<Checkpoint>,
@@ -44,11 +44,11 @@ pub enum TrustError {
     Outvoted(usize),
 }
 
-/// Whether the epoch that saved a checkpoint went on to agree with another replica at this meeting.
-fn vouches_for(meeting: &Meeting, checkpoint: &Checkpoint) -> bool {
-    let majority = meeting.majority().filter(|_| meeting.arrivals.len() >= 2);
+/// Whether the epoch that saved a checkpoint went on to agree with another replica at this consistency check.
+fn vouches_for(consistency_check: &ConsistencyCheck, checkpoint: &Checkpoint) -> bool {
+    let majority = consistency_check.majority().filter(|_| consistency_check.arrivals.len() >= 2);
     let agrees = |arrival: &Arrival| arrival.epoch == checkpoint.epoch.number && Some(arrival.digest) == majority;
-    checkpoint.cutoff <= meeting.cutoff && meeting.arrivals.iter().any(agrees)
+    checkpoint.cutoff <= consistency_check.cutoff && consistency_check.arrivals.iter().any(agrees)
 }
 
 impl ControlState {
@@ -60,20 +60,20 @@ impl ControlState {
         replica.met = replica.met.max(cutoff);
         // An epoch that is known to differ would otherwise count against the other side's recomputation.
         if !self.refused_epochs.contains(&arrival.epoch)
-            && let Some(meeting) = self.meetings.note(cutoff, arrival, is_shadow).cloned()
-            && meeting.arrivals.len() > 1
+            && let Some(consistency_check) = self.consistency_checks.note(cutoff, arrival, is_shadow).cloned()
+            && consistency_check.arrivals.len() > 1
         {
-            self.compare(&meeting);
-            let kept = self.checkpoints().filter(|checkpoint| vouches_for(&meeting, checkpoint));
+            self.compare(&consistency_check);
+            let kept = self.checkpoints().filter(|checkpoint| vouches_for(&consistency_check, checkpoint));
             self.agreed = kept.chain(&self.agreed).max_by_key(|checkpoint| checkpoint.cutoff).cloned();
         }
         self.stop_disputed_epochs();
     }
 
-    fn compare(&mut self, meeting: &Meeting) {
-        let majority = meeting.majority();
-        let cutoff = meeting.cutoff;
-        for &Arrival { replica, epoch, digest, .. } in &meeting.arrivals {
+    fn compare(&mut self, consistency_check: &ConsistencyCheck) {
+        let majority = consistency_check.majority();
+        let cutoff = consistency_check.cutoff;
+        for &Arrival { replica, epoch, digest, .. } in &consistency_check.arrivals {
             let Some(replica) = self.replicas.get_mut(replica) else { continue };
             let before = replica.dispute;
             if Some(digest) != majority {
@@ -116,7 +116,8 @@ impl ControlState {
     /// What a backup falls back on while every replica is disputed.
     pub fn disputed_checkpoints(&self) -> DisputedCheckpoints {
         let is_agreed = |it: &Checkpoint| {
-            self.agreed.as_ref() == Some(it) || self.meetings.iter().any(|meeting| vouches_for(meeting, it))
+            self.agreed.as_ref() == Some(it)
+                || self.consistency_checks.iter().any(|consistency_check| vouches_for(consistency_check, it))
         };
         let disputed = self.replicas.iter().filter(|replica| replica.dispute.is_some());
         let mut checkpoints = Vec::from_iter(disputed.flat_map(|replica| &replica.checkpoints));
@@ -155,13 +156,14 @@ impl ControlState {
         for overruled in self.replicas.iter_mut().filter(is_served) {
             let epoch = overruled.epoch_number();
             let reason = format!("an operator has trusted replica {trusted} against it; restart one of its workers");
-            overruled.dispute = Some(Dispute { epoch, cutoff: self.meetings.newest_cutoff(), is_repeated: true });
+            overruled.dispute =
+                Some(Dispute { epoch, cutoff: self.consistency_checks.newest_cutoff(), is_repeated: true });
             overruled.halted = Some(Halt { reason, unreadable: None, is_shared: false });
             self.refused_epochs.insert(epoch);
             self.refused_through = self.declared.superstep;
         }
-        // The trusted replica may yet reach a meeting at which an overruled one has left its digest.
-        self.meetings.forget_arrivals();
+        // The trusted replica may yet reach a consistency check at which an overruled one has left its digest.
+        self.consistency_checks.forget_arrivals();
         self.replicas[trusted].dispute = None;
         self.replicas[trusted].dismiss(Dismissal::Trusted);
         self.revision += 1;

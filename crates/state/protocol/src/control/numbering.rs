@@ -3,7 +3,7 @@
 //! A lone replica counts. Several cannot, since none waits for another. So each listed cutoff has a thousand numbers,
 //! its [`Turns`], and a number's last digit is its replica's.
 //!
-//! Every start of a whole cluster *leaps* to the present in microseconds, and numbers then rise more slowly than the clock.
+//! Every start of a whole cluster *jumps* to the present in microseconds, and numbers then rise more slowly than the clock.
 //! So they rise even after a restore, or if the control log has gone back further than anybody remembers.
 //! See `journal/superstep-numbers.md`.
 
@@ -23,9 +23,9 @@ use crate::epoch::Epoch;
 pub const REPLICAS_MAX: usize = 10;
 const PER_TURN: u64 = REPLICAS_MAX as u64;
 const PER_CUTOFF: u64 = 100 * PER_TURN;
-/// No leap goes further, whatever the clocks say. That leaves as many numbers again below 2^53, which JavaScript can hold.
-const LEAP_MAX: Superstep = 1 << 52;
-/// How far ahead of the clock every leap goes. Under control records of version 15, numbers gained 2^40 on the clock with each
+/// No renumbering goes further, whatever the clocks say. That leaves as many numbers again below 2^53, which JavaScript can hold.
+const RENUMBERING_MAX: Superstep = 1 << 52;
+/// How far ahead of the clock every renumbering goes. Under control records of version 15, numbers gained 2^40 on the clock with each
 /// restore, and up to a thousand with each logged record. This passes 64 such restores, or 70 billion records.
 const LEAD: Superstep = 1 << 46;
 /// How far a restored cluster passes its backup if the clocks are of no use: twelve days of the old cluster's numbers.
@@ -33,7 +33,7 @@ const RESTORE_MARGIN: Superstep = 1 << 40;
 
 /// The number that an epoch's supersteps are to be above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leap {
+pub struct Renumbering {
     pub(super) epoch: u64,
     pub(super) present: Superstep,
 }
@@ -109,7 +109,7 @@ impl ControlState {
 
     /// What to log before a claim, if anything. `is_start` says that no other replica is running, and `now` is Unix time.
     pub fn renumbering(&self, claim: &Epoch, is_start: bool, now: Duration) -> Option<ControlRecord> {
-        let present = Superstep::try_from(now.as_micros() + u128::from(LEAD)).ok().filter(|&it| it <= LEAP_MAX);
+        let present = Superstep::try_from(now.as_micros() + u128::from(LEAD)).ok().filter(|&it| it <= RENUMBERING_MAX);
         let above = match (claim.number, &self.restoration) {
             // Nobody has been shown a number of a new cluster.
             (1, None) => None,
@@ -126,15 +126,19 @@ impl ControlState {
         is_due.then_some(ControlRecord::Renumber { epoch: claim.number, above })
     }
 
-    /// The number that this epoch's supersteps are to be above, if it has leapt.
-    pub fn leap_of(&self, epoch: u64) -> Option<Superstep> {
-        let is_sane = |leap: &Leap| leap.present <= LEAP_MAX || self.renumbered_epoch == epoch;
-        self.leap.filter(|leap| leap.epoch == epoch && is_sane(leap)).map(|leap| leap.present)
+    /// The number that this epoch's supersteps are to be above, if it has jumped.
+    pub fn renumbering_of(&self, epoch: u64) -> Option<Superstep> {
+        let is_sane =
+            |renumbering: &Renumbering| renumbering.present <= RENUMBERING_MAX || self.renumbered_epoch == epoch;
+        self.renumbering
+            .filter(|renumbering| renumbering.epoch == epoch && is_sane(renumbering))
+            .map(|renumbering| renumbering.present)
     }
 
-    /// Whether this epoch's first superstep may be the first after a leap.
-    pub fn follows_leap(&self, epoch: u64) -> bool {
-        self.leap.is_some_and(|leap| leap.epoch == epoch || leap.present > self.declared.superstep)
+    /// Whether this epoch's first superstep may be the first after a renumbering.
+    pub fn follows_renumbering(&self, epoch: u64) -> bool {
+        self.renumbering
+            .is_some_and(|renumbering| renumbering.epoch == epoch || renumbering.present > self.declared.superstep)
     }
 
     /// Whether a replica may give this number to this cutoff.
@@ -154,12 +158,12 @@ impl ControlState {
 
     pub(super) fn note_renumbering(&mut self, epoch: u64, above: Option<Superstep>) {
         self.renumbered_epoch = epoch;
-        self.leap = above.map(|present| Leap { epoch, present });
+        self.renumbering = above.map(|present| Renumbering { epoch, present });
     }
 
-    /// Among replicas a leap gives the cutoffs other numbers, and ends the epochs that still go by the old ones.
-    pub(super) fn leap_with(&mut self, claimed: &Epoch) {
-        let (present, highest) = (self.leap_of(claimed.number).unwrap_or(0), self.declared.superstep);
+    /// Among replicas a renumbering gives the cutoffs other numbers, and ends the epochs that still go by the old ones.
+    pub(super) fn renumber_with(&mut self, claimed: &Epoch) {
+        let (present, highest) = (self.renumbering_of(claimed.number).unwrap_or(0), self.declared.superstep);
         let first = present.max(highest).next_multiple_of(PER_CUTOFF);
         self.numbering = match self.numbering {
             Numbering::Counted => return,

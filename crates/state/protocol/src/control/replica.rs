@@ -102,9 +102,9 @@ pub struct ReplicaState {
     pub halted: Option<Halt>,
     /// Why the newest epoch has ended without a later claim, if it has.
     pub dismissal: Option<Dismissal>,
-    /// The last meeting that the newest epoch has reached, or 0.
+    /// The last consistency check that the newest epoch has reached, or 0.
     pub met: Position,
-    /// The last meeting that does not count for it: it was late, stopped afterwards, or had not begun.
+    /// The last consistency check that does not count for it: it was late, stopped afterwards, or had not begun.
     pub missed: Position,
     /// Set while readers refuse it because its results have differed from another replica's.
     pub dispute: Option<Dispute>,
@@ -171,9 +171,9 @@ impl ReplicaState {
         self.halted.is_some() && self.dispute.is_some_and(|dispute| dispute.is_repeated)
     }
 
-    /// Whether it has neither reached this meeting nor been found absent from it.
-    pub fn may_reach(&self, meeting: Position) -> bool {
-        self.met.max(self.missed) < meeting
+    /// Whether it has neither reached this consistency check nor been found absent from it.
+    pub fn may_reach(&self, consistency_check: Position) -> bool {
+        self.met.max(self.missed) < consistency_check
     }
 
     /// Whether the log must be kept for it. If not, its next epoch borrows another replica's checkpoints.
@@ -195,7 +195,7 @@ impl ReplicaState {
     }
 
     /// The epoch goes on from the cluster's `highest` declaration, so that its first superstep passes every floor.
-    pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration, newest_meeting: Position) {
+    pub(super) fn begin(&mut self, epoch: Arc<Epoch>, highest: Declaration, newest_consistency_check: Position) {
         self.epoch = Some(epoch);
         self.declared = highest;
         self.earlier_declarations = self.declarations;
@@ -203,7 +203,7 @@ impl ReplicaState {
         self.dismissal = None;
         self.transition = None;
         self.met = 0;
-        self.missed = newest_meeting;
+        self.missed = newest_consistency_check;
     }
 
     /// The next epoch has other programs or orders, so a halt need not recur, unless a serving replica found the log at fault.
@@ -213,9 +213,9 @@ impl ReplicaState {
         self.halted.take_if(|halt| is_shadow || !halt.is_shared);
     }
 
-    pub(super) fn note_absence(&mut self, epoch: u64, meeting: Position) {
+    pub(super) fn note_absence(&mut self, epoch: u64, consistency_check: Position) {
         if epoch == self.epoch_number() {
-            self.missed = self.missed.max(meeting);
+            self.missed = self.missed.max(consistency_check);
         }
     }
 

@@ -15,7 +15,7 @@ use tidewater_programs::{ModelFile, ProgramSpec};
 
 use super::backups::{FinishedBackup, Restoration};
 use super::claims::{Configuration, Role};
-use super::meetings::Arrival;
+use super::consistency_checks::Arrival;
 use super::replica::{Declaration, Halt, ReplicaState};
 use super::retention::Retention;
 use super::shadows::{Trial, TrialError};
@@ -31,14 +31,14 @@ use crate::store::checkpoint_keys::Origin;
 /// A control state with replicas that run the program "old". Each has a checkpoint, and all are in step.
 struct Scene {
     state: ControlState,
-    /// The position of the last meeting.
-    meeting: Position,
+    /// The position of the last consistency check.
+    consistency_check: Position,
     records: Vec<ControlRecord>,
 }
 
 impl Scene {
     fn new(replicas: usize) -> Self {
-        let mut scene = Self { state: ControlState::default(), meeting: 0, records: Vec::new() };
+        let mut scene = Self { state: ControlState::default(), consistency_check: 0, records: Vec::new() };
         scene.configure("old", replicas);
         for replica in 0..replicas {
             assert!(scene.claim(replica, false));
@@ -92,12 +92,12 @@ impl Scene {
             term: 0,
             base,
             head: base,
-            cutoff: self.meeting,
+            cutoff: self.consistency_check,
         });
     }
 
     fn arrive(&mut self, replica: usize, digest: char) {
-        let (epoch, cutoff) = (self.epoch(replica), self.meeting);
+        let (epoch, cutoff) = (self.epoch(replica), self.consistency_check);
         let superstep = cutoff * 1000 + replica as u64;
         self.log(ControlRecord::Declare {
             epoch,
@@ -107,12 +107,12 @@ impl Scene {
         self.log(ControlRecord::Met { cutoff, arrival: Arrival { replica, epoch, superstep, digest: digest.into() } });
     }
 
-    /// A meeting, with a letter for each replica's digest. `-` is found absent, and `?` is still on its way.
+    /// A consistency check, with a letter for each replica's digest. `-` is found absent, and `?` is still on its way.
     fn meet(&mut self, digests: &str) {
-        self.meeting += 1;
+        self.consistency_check += 1;
         for (replica, digest) in digests.chars().enumerate() {
             match digest {
-                '-' => self.log(ControlRecord::Absent { epoch: self.epoch(replica), cutoff: self.meeting }),
+                '-' => self.log(ControlRecord::Absent { epoch: self.epoch(replica), cutoff: self.consistency_check }),
                 '?' => {}
                 _ => self.arrive(replica, digest),
             }
@@ -209,7 +209,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Chunks(super::chunks::Chunks { generation: 4, collected: 2 }),
         ControlRecord::Name("production".into()),
         ControlRecord::Hold(7),
-        ControlRecord::LeapHold { cutoff: 18, leap: Some(17) },
+        ControlRecord::TimeJumpHold { cutoff: 18, time_jump: Some(17) },
         ControlRecord::EndHold { id: 8, backup: Some(FinishedBackup { cutoff: 3, time: 4 }) },
         ControlRecord::Restore(Box::new(restoration)),
         ControlRecord::Release { epoch: 2 },
@@ -229,7 +229,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Found(crate::record_id::RecordId::new(13, b"found")),
         ControlRecord::ListedByWorkers { term: 1, coordinators: vec!["coordinator:7402".into()] },
         ControlRecord::Enrol("coordinator:7402".into()),
-        ControlRecord::Leap { epoch: scene.state.epoch_number() + 1, present: 17 },
+        ControlRecord::ReleasedRenumber { epoch: scene.state.epoch_number() + 1, present: 17 },
         ControlRecord::Renumber { epoch: scene.state.epoch_number() + 1, above: Some(19) },
         ControlRecord::BaseParts { epoch: saved.epoch.number, base: saved.base, parts: 20 },
         ControlRecord::Start {
@@ -249,7 +249,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Need { term: 1, need: super::need::Need { percent: 22, limit_bytes: 23 } },
         ControlRecord::InheritLosses { cluster: saved.epoch.cluster, positions: [24].into() },
         ControlRecord::Replaced(saved.epoch.cluster),
-        ControlRecord::LaterLeapHold { cutoff: 20, leap: Some(19) },
+        ControlRecord::LaterTimeJumpHold { cutoff: 20, time_jump: Some(19) },
         ControlRecord::WindowEnd {
             revision: 1,
             end: super::WindowEnd { until: tidewater_model::Until::Date(25), has_calls: true },
@@ -270,7 +270,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
                 closed_below: 29,
             }],
         }),
-        ControlRecord::HandedOver(18),
+        ControlRecord::ListChanged(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),
         ControlRecord::Move(crate::site::Site { coordinators: vec!["c:7402".into()], store: "/store".into() }),
@@ -300,12 +300,12 @@ fn only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted() {
 
 #[test]
 fn replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed_however_long_ago_that_was() {
-    for (replicas, saves, missed_meetings) in itertools::iproduct!([2, 3], [0, 2, 8], [0, 3, 40]) {
+    for (replicas, saves, missed_consistency_checks) in itertools::iproduct!([2, 3], [0, 2, 8], [0, 3, 40]) {
         let mut scene = Scene::new(replicas);
         scene.save(1, 2);
         scene.meet(&"aaa"[..replicas]);
         let expected = scene.state.replica(1).checkpoints[0].clone();
-        (0..missed_meetings).for_each(|_| scene.meet(&"a--"[..replicas]));
+        (0..missed_consistency_checks).for_each(|_| scene.meet(&"a--"[..replicas]));
         scene.meet(&"a??"[..replicas]);
         for (base, replica) in itertools::iproduct!(3..3 + saves, 0..replicas) {
             scene.save(replica, base);
@@ -341,7 +341,7 @@ fn no_checkpoint_is_kept_for_a_comparison_that_cannot_come() {
 }
 
 #[test]
-fn a_replica_is_in_step_from_a_meeting_that_it_reaches_in_time_until_it_misses_one_or_starts_again() {
+fn a_replica_is_in_step_from_a_consistency_check_that_it_reaches_in_time_until_it_misses_one_or_starts_again() {
     let mut scene = Scene::new(2);
     scene.meet("a-");
     scene.arrive(1, 'a');
@@ -350,7 +350,7 @@ fn a_replica_is_in_step_from_a_meeting_that_it_reaches_in_time_until_it_misses_o
     assert_eq!(scene.summary(), "ii");
     scene.claim(0, false);
     scene.arrive(0, 'a');
-    assert_eq!(scene.summary(), "oi", "that meeting was over before it began");
+    assert_eq!(scene.summary(), "oi", "that consistency check was over before it began");
 }
 
 #[test]
@@ -381,7 +381,7 @@ fn a_digest_from_before_cutoffs_were_shared_is_not_compared_with_one_from_after(
     let mut scene = Scene::new(2);
     scene.meet("a?");
     scene.claim(1, false);
-    scene.log(ControlRecord::Cutoff { epoch: scene.epoch(1), after: 0, cutoff: scene.meeting });
+    scene.log(ControlRecord::Cutoff { epoch: scene.epoch(1), after: 0, cutoff: scene.consistency_check });
     scene.arrive(1, 'b');
     assert!(scene.state.refused_epochs.is_empty());
 }
@@ -442,7 +442,7 @@ fn a_replica_without_checkpoints_does_not_go_on_alone_from_a_disputed_ones() {
 }
 
 #[test]
-fn a_trusted_replica_is_not_disputed_by_what_an_overruled_one_left_at_a_meeting() {
+fn a_trusted_replica_is_not_disputed_by_what_an_overruled_one_left_at_a_consistency_check() {
     let mut scene = Scene::new(2);
     scene.meet("ab");
     assert!(scene.claim(0, false) && scene.claim(1, false));
@@ -475,9 +475,9 @@ fn a_third_replica_breaks_a_tie_and_the_loser_recomputes_without_borrowing() {
 
 #[test]
 fn a_replica_borrows_once_its_own_checkpoint_is_far_behind() {
-    for (meetings, writer) in [(2, 1), (8, 0)] {
+    for (consistency_checks, writer) in [(2, 1), (8, 0)] {
         let mut scene = Scene::new(2);
-        (0..meetings).for_each(|_| scene.meet("a-"));
+        (0..consistency_checks).for_each(|_| scene.meet("a-"));
         scene.save(0, 2);
         scene.claim(1, false);
         assert_eq!(scene.writer(1), writer);
@@ -580,7 +580,7 @@ fn a_shadow_halts_nobody_else_and_sets_the_pace_for_nobody() {
     let mut scene = Scene::new(2);
     scene.start_shadow("new");
     scene.meet("?b");
-    assert_eq!(scene.state.meetings.newest_served_cutoff(), scene.meeting - 1);
+    assert_eq!(scene.state.consistency_checks.newest_served_cutoff(), scene.consistency_check - 1);
     let halt = Halt { reason: String::new(), unreadable: None, is_shared: true };
     scene.log(ControlRecord::Halt { epoch: scene.epoch(1), halt });
     assert_eq!((scene.state.halt_of(0), scene.state.halt_in_force()), (None, None));

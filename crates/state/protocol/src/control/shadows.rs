@@ -144,9 +144,9 @@ impl ControlState {
         }
     }
 
-    /// Whether the shadow had the serving replicas' digest, at the newest meeting that both reached.
+    /// Whether the shadow had the serving replicas' digest, at the newest consistency check that both reached.
     pub fn does_shadow_agree(&self) -> Option<bool> {
-        self.meetings.does_shadow_agree(self.replica(self.served.trial.as_ref()?.replica).epoch_number())
+        self.consistency_checks.does_shadow_agree(self.replica(self.served.trial.as_ref()?.replica).epoch_number())
     }
 
     pub(super) fn order_trial(&mut self, revision: u64, trial: Option<Trial>) {
@@ -194,6 +194,6 @@ impl ControlState {
         self.past_programs.close(&self.served.programs, self.declared);
         self.served.programs = programs;
         self.served.boundary = self.declared.superstep;
-        self.meetings.forget_arrivals();
+        self.consistency_checks.forget_arrivals();
     }
 }

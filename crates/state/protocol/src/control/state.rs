@@ -19,16 +19,15 @@ use super::backups::{FinishedBackup, Hold, Restoration};
 use super::chunks::Chunks;
 use super::claims::Configuration;
 use super::completions::Completion;
-use super::coordinators::Handover;
+use super::consistency_checks::{Arrival, ConsistencyChecks};
+use super::coordinators::ListChange;
 use super::cutoffs::Cutoffs;
 use super::history::{EpochEvent, PastAmendment, PastEpoch};
 use super::kept::Kept;
-use super::leap_hold::LeapHold;
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
-use super::meetings::{Arrival, Meetings};
 use super::need::Need;
-use super::numbering::{Leap, Numbering};
+use super::numbering::{Numbering, Renumbering};
 use super::past_programs::PastPrograms;
 use super::repairs::Repairs;
 use super::replica::{Checkpoint, Declaration, Halt, ReplicaState};
@@ -37,6 +36,7 @@ use super::rules::{Rules, StoredRule};
 use super::shadows::{Served, Trial};
 use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
+use super::time_jump_hold::TimeJumpHold;
 use super::time_note::TimeNote;
 use super::undos::{LoggedUndo, PointChange, Undos};
 use super::window_end::{Dates, WindowEnd};
@@ -87,9 +87,9 @@ pub enum ControlRecord {
     ReleasedConfigure { term: u64, configuration: Box<Configuration> },
     /// Gives new logs the old ones' last configuration and served programs, before any coordinator has run on them.
     Inherit { configuration: Box<Configuration>, served: Vec<ProgramSpec> },
-    /// A leader has completed a superstep at the meeting with this cutoff.
+    /// A leader has completed a superstep at the consistency check with this cutoff.
     Met { cutoff: Position, arrival: Arrival },
-    /// The active coordinator has found this epoch late for that meeting, or stopped since.
+    /// The active coordinator has found this epoch late for that consistency check, or stopped since.
     Absent { epoch: u64, cutoff: Position },
     /// Raises the generation of chunks, or says how far they are about to be collected.
     Chunks(Chunks),
@@ -97,9 +97,9 @@ pub enum ControlRecord {
     Hold(u64),
     /// Ends a hold, and says if a backup came of it.
     EndHold { id: u64, backup: Option<FinishedBackup> },
-    /// As of a leader's cutoff, the graph from before the record at `leap` is to be kept, or none is. Only earlier releases
+    /// As of a leader's cutoff, the graph from before the record at `time_jump` is to be kept, or none is. Only earlier releases
     /// asked for one.
-    LeapHold { cutoff: Position, leap: Option<Position> },
+    TimeJumpHold { cutoff: Position, time_jump: Option<Position> },
     /// The name by which the cluster's nodes know each other. The first wins.
     Name(String),
     /// Begins or completes a restore.
@@ -142,9 +142,9 @@ pub enum ControlRecord {
     ListedByWorkers { term: u64, coordinators: Vec<Address> },
     /// Has the next epoch, if it gets this number, number its supersteps from the present, by the rule of version 15. It is
     /// only read.
-    Leap { epoch: u64, present: Superstep },
+    ReleasedRenumber { epoch: u64, present: Superstep },
     /// Ended an earlier release's change of the coordinators at this position. It is only read.
-    HandedOver(Position),
+    ListChanged(Position),
     /// Begins the next term of a running epoch. The first record of a term wins.
     Amend(Box<Amendment>),
     /// Has the next epoch, if it gets this number, number its supersteps anew: `above` that, and among replicas by the
@@ -168,8 +168,8 @@ pub enum ControlRecord {
     LastStarts(Vec<(Address, u64)>),
     /// A rebuild has replaced these logs, if they are this cluster's.
     Replaced(ClusterId),
-    /// As [`ControlRecord::LeapHold`], for a later leap that operators are told of while the first is still held.
-    LaterLeapHold { cutoff: Position, leap: Option<Position> },
+    /// As [`ControlRecord::TimeJumpHold`], for a later time jump that operators are told of while the first is still held.
+    LaterTimeJumpHold { cutoff: Position, time_jump: Option<Position> },
     /// Says where the window ends. The first record of a revision wins.
     WindowEnd { revision: u64, end: WindowEnd },
     /// A coordinator has started with another `take_old_calls` than at its last start. It shares those revisions.
@@ -265,8 +265,8 @@ pub struct ControlState {
     pub(super) restoration: Option<Restoration>,
     /// What is being kept for backups and verifications, by their ids.
     pub(super) holds: BTreeMap<u64, Hold>,
-    /// The checkpoints that are kept from before a leap of stream time.
-    pub(super) leap_hold: LeapHold,
+    /// The checkpoints that are kept from before a jump of stream time.
+    pub(super) time_jump_hold: TimeJumpHold,
     /// How far the collection of imports' chunks has come.
     pub(super) chunks: Chunks,
     /// The backup that goes furthest.
@@ -285,15 +285,15 @@ pub struct ControlState {
     pub(super) enrolled_coordinators: Vec<Address>,
     /// The coordinators that the workers list, where their own settings list none.
     pub(super) listed_by_workers: Vec<Address>,
-    pub(super) handover: Option<Handover>,
+    pub(super) list_change: Option<ListChange>,
     /// The acknowledged writes that the update log has been found to lack.
     pub(super) lost_writes: LostWrites,
     /// How supersteps get their numbers.
     pub(super) numbering: Numbering,
     /// Where several replicas may end their supersteps.
     pub(super) cutoffs: Cutoffs,
-    /// The last leap of the supersteps' numbers to the present.
-    pub(super) leap: Option<Leap>,
+    /// The last jump of the supersteps' numbers to the present.
+    pub(super) renumbering: Option<Renumbering>,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(super) epochs_claimed: u64,
     /// The latest claims, oldest first.
@@ -307,7 +307,7 @@ pub struct ControlState {
     /// Those that were served before.
     pub(super) past_programs: PastPrograms,
     /// The last few cutoffs at which the replicas were compared.
-    pub(super) meetings: Meetings,
+    pub(super) consistency_checks: ConsistencyChecks,
     /// Every epoch whose results have differed from another replica's. No reader is answered from these.
     pub(super) refused_epochs: BTreeSet<u64>,
     /// No superstep of those epochs is above this one. A client that was shown one may have been told what is not so.
@@ -346,11 +346,11 @@ pub struct ControlState {
     pub(super) past_amendments: Vec<PastAmendment>,
     /// The position of the last [`ControlRecord::Replaced`].
     pub(super) replaced_at: Option<Position>,
-    /// The checkpoints that are kept from before a later leap than that of `leap_hold`.
-    pub(super) later_leap_hold: LeapHold,
+    /// The checkpoints that are kept from before a later time jump than that of `time_jump_hold`.
+    pub(super) later_time_jump_hold: TimeJumpHold,
     /// Which dates calls may have. Version 16 lacks the fields from here on.
     pub(super) dates: Dates,
-    /// The newest checkpoint from before the replicas last agreed, kept in case they differ at their next meeting.
+    /// The newest checkpoint from before the replicas last agreed, kept in case they differ at their next consistency check.
     pub(super) agreed: Option<Checkpoint>,
     /// The rules for alerts. Version 17 lacks the fields from here on.
     pub(super) rules: Rules,
@@ -549,19 +549,19 @@ impl ControlState {
             ControlRecord::ListedByWorkers { term, coordinators } if term == self.term => {
                 self.change_coordinators(|state| state.listed_by_workers = coordinators);
             }
-            ControlRecord::Leap { epoch, present } if epoch == self.epoch_number() + 1 => {
-                self.leap = Some(Leap { epoch, present });
+            ControlRecord::ReleasedRenumber { epoch, present } if epoch == self.epoch_number() + 1 => {
+                self.renumbering = Some(Renumbering { epoch, present });
             }
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
             ControlRecord::Move(site) => self.change_coordinators(|state| state.site = Some(site)),
-            ControlRecord::HandedOver(position) => _ = self.handover.take_if(|it| it.position == position),
+            ControlRecord::ListChanged(position) => _ = self.list_change.take_if(|it| it.position == position),
             ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
-            ControlRecord::LeapHold { cutoff, leap } => {
-                self.leap_hold = self.changed_hold(&self.leap_hold, cutoff, leap)
+            ControlRecord::TimeJumpHold { cutoff, time_jump } => {
+                self.time_jump_hold = self.changed_hold(&self.time_jump_hold, cutoff, time_jump)
             }
-            ControlRecord::LaterLeapHold { cutoff, leap } => {
-                self.later_leap_hold = self.changed_hold(&self.later_leap_hold, cutoff, leap)
+            ControlRecord::LaterTimeJumpHold { cutoff, time_jump } => {
+                self.later_time_jump_hold = self.changed_hold(&self.later_time_jump_hold, cutoff, time_jump)
             }
             ControlRecord::WindowEnd { revision, end } => self.dates.set_end(revision, end),
             ControlRecord::OldCalls { revision, coordinator, are_taken } => {

@@ -5,7 +5,7 @@
 //! then on they do not. The next amendment must wait until a superstep of the new term is complete.
 //!
 //! A repair waits for neither: it may follow any term, and from then on no record of an earlier term counts.
-//! One of several replicas is then out of step, until it reaches a meeting after the repair, where it is compared.
+//! One of several replicas is then out of step, until it reaches a consistency check after the repair, where it is compared.
 
 use std::sync::Arc;
 
@@ -262,14 +262,15 @@ mod tests {
     }
 
     /// Logs a repair of replica 0, and returns its workers' names.
-    fn refill(state: &mut ControlState, lost: &[Rank], stand_ins: &str) -> String {
-        let repair = Amendment::repair(state.replica(0).epoch.as_ref().unwrap(), lost.to_vec(), named(stand_ins), "");
+    fn refill(state: &mut ControlState, lost: &[Rank], replacements: &str) -> String {
+        let repair =
+            Amendment::repair(state.replica(0).epoch.as_ref().unwrap(), lost.to_vec(), named(replacements), "");
         log(state, ControlRecord::Amend(Box::new(repair.unwrap())));
         state.replica(0).members().iter().map(|member| &*member.name).collect()
     }
 
     #[test]
-    fn a_stand_in_is_at_work_nowhere_else_and_is_named_again_until_it_has_completed_a_superstep() {
+    fn a_replacement_is_at_work_nowhere_else_and_is_named_again_until_it_has_completed_a_superstep() {
         let state = &mut two_replicas();
         assert_eq!([refill(state, &[1], "w"), refill(state, &[1], "c")], ["abcd", "abcd"]);
         assert_eq!(refill(state, &[1], "S"), "aScd");
@@ -279,7 +280,7 @@ mod tests {
     }
 
     #[test]
-    fn a_refilled_replica_is_in_step_only_once_it_has_reached_a_meeting_since() {
+    fn a_refilled_replica_is_in_step_only_once_it_has_reached_a_consistency_check_since() {
         let met =
             |cutoff| ControlRecord::Met { cutoff, arrival: Arrival { replica: 0, epoch: 1, superstep: 2, digest: 0 } };
         let state = &mut two_replicas();

@@ -6,9 +6,9 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Omission, Position, Time, UndoneFile};
 
-use super::leap_hold::WayBack;
 use super::replica::{Checkpoint, Dismissal, Halt};
 use super::state::ControlState;
+use super::time_jump_hold::WayBack;
 use crate::limits::control_undos::{POINTS_MAX, RECENT_KEPT};
 use crate::record_id::RecordId;
 

@@ -16,9 +16,9 @@ use self::epochs::{Completion, Epoch, Hold, ReplicaState, Restoration};
 use super::backups::FinishedBackup;
 use super::chunks::Chunks;
 use super::claims::Configuration;
+use super::consistency_checks::{Arrival, ConsistencyChecks};
 use super::cutoffs::Cutoffs;
 use super::lost_writes::LostWrites;
-use super::meetings::{Arrival, Meetings};
 use super::numbering::Numbering;
 use super::past_programs::PastPrograms;
 use super::replica::{Declaration, Halt};
@@ -94,7 +94,7 @@ pub(super) struct ControlState {
     revision: u64,
     configured: Option<Configuration>,
     served: Served,
-    meetings: Meetings,
+    consistency_checks: ConsistencyChecks,
     refused_epochs: BTreeSet<u64>,
     refused_through: Superstep,
     skipped: BTreeMap<Position, Omission>,
@@ -189,7 +189,7 @@ impl From<ControlState> for super::state::ControlState {
             site: old.site,
             restoration: old.restoration.map(Into::into),
             holds: old.holds.into_iter().map(|(id, hold)| (id, hold.into())).collect(),
-            leap_hold: Default::default(),
+            time_jump_hold: Default::default(),
             chunks: old.chunks,
             last_backup: old.last_backup,
             snapshot_position: old.snapshot_position,
@@ -199,8 +199,8 @@ impl From<ControlState> for super::state::ControlState {
             acknowledged: old.waiting_writes.0.last().copied(),
             enrolled_coordinators: Vec::new(),
             listed_by_workers: Vec::new(),
-            handover: None,
-            leap: None,
+            list_change: None,
+            renumbering: None,
             lost_writes: old.lost_writes,
             numbering: old.numbering,
             cutoffs: Cutoffs::default(),
@@ -211,7 +211,7 @@ impl From<ControlState> for super::state::ControlState {
             repairs: Default::default(),
             served: old.served,
             past_programs,
-            meetings: old.meetings,
+            consistency_checks: old.consistency_checks,
             refused_epochs: old.refused_epochs,
             refused_through: old.refused_through,
             skipped: old.skipped,

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
-use tidewater_model::leap::stride;
+use tidewater_model::time_jump::stride;
 use tidewater_model::{Time, Until, date};
 
 use super::state::{ControlRecord, ControlState};

@@ -9,8 +9,8 @@ use tidewater_scan::{Batch, Expr, Value};
 
 use super::answer::Stamp;
 
-/// With several replicas a history reaches back over this many meetings, so that it outlasts a feed's wait for a lost one.
-pub const HISTORY_MEETINGS: usize = 3;
+/// With several replicas a history reaches back over this many consistency checks, so that it outlasts a feed's wait for a lost one.
+pub const HISTORY_CONSISTENCY_CHECKS: usize = 3;
 /// A gateway holds all homes' crossings of one superstep at once, so more than this many are told as a gap.
 pub const CROSSINGS_MAX: usize = 1 << 20;
 

@@ -10,7 +10,7 @@ mod summary;
 
 pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
 pub use self::crossings::{
-    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Rule, Threshold, Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Rule, Threshold, Trigger,
 };
 pub use self::digests::Digests;
 pub use self::pins::{

@@ -128,6 +128,6 @@ pub enum PinMoment {
     /// One that computes everything from scratch. Unless it is its epoch's first, it takes no new records, so that it can
     /// be compared with the results that it replaces.
     FullRun,
-    /// The next that ends at a meeting.
-    Meeting,
+    /// The next that ends at a consistency check.
+    ConsistencyCheck,
 }

@@ -65,10 +65,10 @@ pub struct Waiting {
 pub struct Summary {
     /// The superstep.
     pub stamp: Stamp,
-    /// Whether it ends at a meeting, as a superstep of every replica in step does.
-    pub is_meeting: bool,
+    /// Whether it ends at a consistency check, as a superstep of every replica in step does.
+    pub is_consistency_check: bool,
     /// Whether it passes over a cutoff that another replica may show, as a replica does that has fallen behind.
-    pub is_leap: bool,
+    pub skips_cutoffs: bool,
     /// The sources of its updates.
     pub sources: SourceFigures,
     /// As of its cutoff.

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_host::{
-    Address, Log, LogCopies, LogError, LogName, LogReader, LogSeat, Network, Quota, RECORD_BYTES_MAX, RETRY_PAUSE,
+    Address, Log, LogCopies, LogError, LogName, LogReader, LogVoter, Network, Quota, RECORD_BYTES_MAX, RETRY_PAUSE,
     Runtime, race,
 };
 use tidewater_model::Position;
@@ -64,7 +64,7 @@ impl Client {
         network: Arc<dyn Network>,
         seed: u64,
     ) -> Self {
-        assert!(!seats.is_empty(), "a log has at least one seat");
+        assert!(!seats.is_empty(), "a log has at least one voter");
         let preferred = Preference { seat: below(mix(seed), seats.len()), spares_leader: log == LogName::Updates };
         let voters = Arc::new(Voters::new(cluster_tag(cluster), seats, log, runtime, network));
         let (appends, waiting_bytes, under_way, answered) = Default::default();
@@ -85,12 +85,12 @@ impl Client {
     /// [`Voter::vouch`](crate::Voter::vouch), for this log.
     pub async fn vouch(&self, seat: usize) -> Result<(), LogError> {
         if seat >= self.voters.seats {
-            return Err(LogError::Unavailable(format!("there is no seat {seat}")));
+            return Err(LogError::Unavailable(format!("there is no voter {seat}")));
         }
         match self.voters.runtime.within(CALL_TIME, self.voters.call(seat, Request::Vouch)).await.flatten() {
             Some(Answer::Done) => Ok(()),
             Some(Answer::Refused(reason)) => Err(LogError::Unavailable(reason)),
-            _ => Err(LogError::Unavailable(format!("the voter in seat {seat} is not running"))),
+            _ => Err(LogError::Unavailable(format!("voter {seat} is not running"))),
         }
     }
 
@@ -296,13 +296,13 @@ impl Log for Client {
         self.survey().await.iter().flatten().any(|status| status.is_filling)
     }
 
-    async fn seats(&self) -> Option<Vec<LogSeat>> {
+    async fn voters(&self) -> Option<Vec<LogVoter>> {
         let survey = self.survey().await;
         let leader = survey.iter().flatten().filter(|it| it.is_in_office).max_by_key(|it| it.term);
         let committed = survey.iter().flatten().map(|it| it.committed).max().unwrap_or(0);
         let describe = |(seat, status): (usize, &Option<Status>)| match status {
-            None => LogSeat { address: self.voters.address(seat), ..LogSeat::default() },
-            Some(status) => LogSeat {
+            None => LogVoter { address: self.voters.address(seat), ..LogVoter::default() },
+            Some(status) => LogVoter {
                 address: status.address.clone(),
                 answers: true,
                 zone: status.zone.clone(),

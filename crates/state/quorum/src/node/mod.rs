@@ -172,7 +172,7 @@ impl Node {
 
     pub fn vouch(&mut self) -> Result<(), String> {
         if self.store().has_orphans() {
-            return Err("this seat has lost the summary of its log; move its segments away to start it empty".into());
+            return Err("this voter has lost the summary of its log; move its segments away to start it empty".into());
         }
         self.is_vouched_for = true;
         // The others may have a later marker for its seat, of a replacement that was given up, and it cannot know.

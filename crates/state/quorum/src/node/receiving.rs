@@ -174,6 +174,6 @@ impl Node {
     }
 
     pub(super) fn progress_of(&mut self, seat: usize) -> &mut raft::Progress {
-        self.raft.mut_prs().get_mut(raft_id(seat)).expect("the seats are fixed")
+        self.raft.mut_prs().get_mut(raft_id(seat)).expect("the voters are fixed")
     }
 }

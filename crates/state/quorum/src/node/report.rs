@@ -6,7 +6,7 @@ use super::Node;
 use super::peers::SILENCE_TICKS;
 use crate::config::NO_ROOM;
 use crate::rules::{Standing, Weight};
-use crate::status::{Room, SeatStatus, Status};
+use crate::status::{Room, Status, VoterStatus};
 
 impl Node {
     pub fn status(&self) -> Status {
@@ -40,10 +40,10 @@ impl Node {
         self.peers[seat].as_ref().map_or(&self.config.seats[seat], |peer| &peer.profile.address).clone()
     }
 
-    fn seat_status(&self, seat: usize) -> SeatStatus {
+    fn seat_status(&self, seat: usize) -> VoterStatus {
         let is_own = seat == self.config.seat;
         let last = if is_own { Some(self.store().synced()) } else { self.live_peer(seat).map(|peer| peer.end.index) };
-        SeatStatus {
+        VoterStatus {
             address: self.address_of(seat),
             zone: if is_own {
                 self.config.zone.clone()
@@ -80,13 +80,13 @@ impl Node {
         } else if self.is_stuck() {
             Some("its disk does not finish a write".into())
         } else if let Some((seat, _)) = self.stranger.filter(|(_, at)| self.now < at + SILENCE_TICKS) {
-            Some(format!("seat {seat} has another cluster's log than seat {}", self.config.seat))
+            Some(format!("voter {seat} has another cluster's log than voter {}", self.config.seat))
         } else if matches!(self.standing(), Standing::Sure { marker } if marker < holder.at && holder.start != self.start)
         {
-            Some(format!("{} has taken its seat", holder.address))
+            Some(format!("{} has taken its place", holder.address))
         } else if self.store().is_misplaced() {
             let (found, set) = (self.store().summary().seat, self.config.seat);
-            Some(format!("its folder is that of seat {found}, and the order of the coordinators gives it seat {set}"))
+            Some(format!("its folder is that of voter {found}, and the order of the coordinators makes it voter {set}"))
         } else if self.room() != Room::Ample {
             Some("its disk is nearly full".into())
         } else {

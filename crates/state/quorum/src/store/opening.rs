@@ -51,7 +51,7 @@ impl Store {
         if summary.markers.len() != config.seats.len() {
             let (found, set) = (summary.markers.len(), config.seats.len());
             return Err(DiskError(format!(
-                "this folder belongs to a log with {found} seats, and {set} are configured"
+                "this folder belongs to a log with {found} voters, and {set} are configured"
             )));
         }
 

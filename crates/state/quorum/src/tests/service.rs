@@ -299,7 +299,7 @@ fn a_folder_of_a_log_with_more_seats_is_refused_and_left_alone() {
     let mut three = Cluster::stopped(3, 1);
     three.reboot_with(0, five.copy_disk(0));
     three.run(ms(1000));
-    assert!(three.status(0).problem.unwrap().contains("5 seats"));
+    assert!(three.status(0).problem.unwrap().contains("5 voters"));
     assert_eq!(three.read_disk(0), five.read_disk(0));
 }
 

@@ -21,7 +21,7 @@ fn a_list_of_seats_in_another_order_stops_the_log_only_until_it_is_put_right() {
             }
             cluster.run(ms(3000));
             let problem = cluster.status(1).problem.unwrap_or_default();
-            assert_eq!(problem.contains("folder is that of seat 1"), turn == 1, "{problem}");
+            assert_eq!(problem.contains("folder is that of voter 1"), turn == 1, "{problem}");
         }
         cluster.assert_nothing_lost(1);
     }

@@ -1,4 +1,4 @@
-//! What the seats and the store hold of a cluster, as the makings of a backup.
+//! What the voters and the store hold of a cluster, as the makings of a backup.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tidewater_backup::Plan;
 use tidewater_backup::archive::persist;
 use tidewater_backup::disputed::fall_back_on_disputed;
 use tidewater_backup::origin::{Exported, Origin};
-use tidewater_cluster::log::{BeforeLeaps, Prefix, with_whole_log};
+use tidewater_cluster::log::{BeforeTimeJumps, Prefix, with_whole_log};
 use tidewater_cluster::site::has_trace_of_cluster;
 use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, Log, LogError, LogName, PerLog, StoreError};
@@ -24,9 +24,9 @@ use tidewater_storage::CompressedLog;
 
 use super::salvage::{SalvagedLog, SeatFolder};
 
-/// A cluster as far as some of its seats have seen it.
+/// A cluster as far as some of its voters have seen it.
 pub struct History {
-    /// Its logs are the seats' history.
+    /// Its logs are the voters' history.
     pub host: Host,
     pub held: Held,
     state: ControlState,
@@ -63,7 +63,7 @@ impl History {
         );
         let lacks_beginning = async || end > 0 && host.updates.read_after(0).next().await.is_err();
         fall_back_on_disputed(&mut held, state.disputed_checkpoints(), accepts_loss, lacks_beginning).await?;
-        // A checkpoint stands in for records that the seats have lost.
+        // A checkpoint stands in for records that the voters have lost.
         let end = end.max(held.checkpoints.first().map_or(0, |newest| newest.cutoff));
         let lost_writes = BTreeSet::from_iter(state.lost_writes().accepted().map(|write| write.position));
         let notes = persist(async || host.store.list(&BackupsBegun::folder(held.cluster)).await).await?;
@@ -94,7 +94,7 @@ impl History {
             let is_saved = log == LogName::Updates && range.until <= saved;
             if range.until > ends[log] || (!is_saved && range.is_in(&**log.of(&self.host)).await == Ok(false)) {
                 let name = if log == LogName::Updates { "update" } else { "control" };
-                return Ok(Some(format!("these seats lack what the {name} log once had at position {}", range.until)));
+                return Ok(Some(format!("these voters lack what the {name} log once had at position {}", range.until)));
             }
         }
         Ok(None)
@@ -122,7 +122,7 @@ impl History {
         self.state.served().trial.as_ref().is_some_and(|trial| !trial.is_automatic)
     }
 
-    pub fn positions_before_leaps(&self) -> Vec<Position> {
+    pub fn positions_before_time_jumps(&self) -> Vec<Position> {
         self.state.ways_back().map(|way| way.last).filter(|&position| position < self.held.log_end).collect()
     }
 
@@ -145,7 +145,7 @@ impl Origin for History {
 
     async fn log_after(&self, after: Position, cutoff: Position) -> Result<LocalBoxStream<'_, Result<Exported>>> {
         let saved = self.held.checkpoints.first().map_or(0, |newest| newest.cutoff);
-        let reader = BeforeLeaps(self.cluster()).read_after(&self.host, after);
+        let reader = BeforeTimeJumps(self.cluster()).read_after(&self.host, after);
         let entries = stream::try_unfold((reader, after + 1), move |(mut reader, position)| async move {
             if position > cutoff {
                 return Ok(None);
@@ -156,7 +156,7 @@ impl Origin for History {
                     let omission = Omission { reason, may_lose_updates: true, is_accepted: false };
                     Entry { position, payload: Record::Omitted(omission).encode() }
                 }
-                outcome => outcome.context("no checkpoint can be read that holds what the seats cannot give")?,
+                outcome => outcome.context("no checkpoint can be read that holds what the voters cannot give")?,
             };
             anyhow::Ok(Some((entry, (reader, position + 1))))
         });
@@ -201,7 +201,7 @@ async fn fold(log: &SalvagedLog) -> Result<ControlState> {
             Err(_) => unread = unread.or(Some(position)),
         }
     }
-    let lacking = |position| anyhow!("no seat can give position {position} of the control log; restore a backup");
+    let lacking = |position| anyhow!("no voter can give position {position} of the control log; restore a backup");
     let state = copy.fold().map_err(lacking)?;
     if state.position() < log.end() { Err(lacking(unread.unwrap_or(log.first()))) } else { Ok(state) }
 }

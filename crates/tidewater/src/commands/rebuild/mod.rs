@@ -1,7 +1,7 @@
-//! `tidewater rebuild`: new logs for a cluster whose seats cannot mend themselves.
+//! `tidewater rebuild`: new logs for a cluster whose voters cannot mend themselves.
 //!
 //! A checkpoint and the records after it are what a backup holds. So the command makes a backup from the store and
-//! whichever seats are left, and restores that. It deletes and overwrites nothing of the old cluster's.
+//! whichever voters are left, and restores that. It deletes and overwrites nothing of the old cluster's.
 
 mod history;
 mod salvage;
@@ -38,9 +38,9 @@ pub struct Arguments {
     into: Option<Written<LogSpec>>,
     /// A coordinator's `dir`, or a copy that was made since it last ran on the old logs. Give it once for each, unless
     /// `log` is a folder
-    #[arg(long, alias = "witness", value_name = "DIR")]
+    #[arg(long = "voter", alias = "witness", value_name = "DIR")]
     seat: Vec<PathBuf>,
-    /// Make do with the seats that can be read, though acknowledged updates may then be missing
+    /// Make do with the voters that can be read, though acknowledged updates may then be missing
     ///
     /// It is also your word that every other coordinator is stopped. Any that run on out of reach could acknowledge writes.
     #[arg(long)]
@@ -49,7 +49,7 @@ pub struct Arguments {
     common: settings::CommonFlags,
 }
 
-/// The seats that a rebuild reads.
+/// The voters that a rebuild reads.
 pub struct OldSeats {
     pub folders: Vec<PathBuf>,
     /// If so, their locks do not show that the old cluster has stopped.
@@ -105,8 +105,8 @@ pub async fn back_up(
     }
     let backup = archive.read().await?;
     approve(&backup).await?;
-    for before in history.positions_before_leaps() {
-        keep_graph_before_leap(&history, store, before).await?;
+    for before in history.positions_before_time_jumps() {
+        keep_graph_before_time_jump(&history, store, before).await?;
     }
 
     // Every coordinator looks for this at its start, and each second.
@@ -130,21 +130,21 @@ async fn write(history: &History, archive: &Archive, plan: Plan<'_>) -> Result<(
     backup::write(history, archive, &archive.occupant().await?, plan, async |_| Ok(())).await.map(drop)
 }
 
-/// The new logs begin after any leap of stream time that an earlier release made. So the way back from each is kept as a backup of its own.
+/// The new logs begin after any jump of stream time that an earlier release made. So the way back from each is kept as a backup of its own.
 ///
-/// The last records before the leap may be damaged. That must not keep the logs from being rebuilt.
-async fn keep_graph_before_leap(history: &History, store: &StoreSpec, before: Position) -> Result<()> {
+/// The last records before the time jump may be damaged. That must not keep the logs from being rebuilt.
+async fn keep_graph_before_time_jump(history: &History, store: &StoreSpec, before: Position) -> Result<()> {
     let held = history.plan()?.held;
     let place = place_in(store, &format!("before-leaps/{}-{before}", held.cluster))?;
     let saved = held.checkpoints.iter().map(|checkpoint| checkpoint.cutoff).find(|&cutoff| cutoff < before);
     for cutoff in [before].into_iter().chain(saved) {
         let plan = Plan { cutoff, inheritance: None, ..history.plan()? };
         if let Err(error) = write(history, &Archive::create(place.clone())?, plan).await {
-            eprintln!("The graph at position {cutoff}, from before a leap of stream time, cannot be kept: {error:#}");
+            eprintln!("The graph at position {cutoff}, from before a jump of stream time, cannot be kept: {error:#}");
             continue;
         }
         println!(
-            "Stream time leapt after position {before}. If the dates were wrong, restore the graph at position {cutoff}, \
+            "Stream time jumped after position {before}. If the dates were wrong, restore the graph at position {cutoff}, \
              which is backed up in {place}"
         );
         break;

@@ -1,6 +1,6 @@
-//! One history of a log, out of the folders of seats that are not running.
+//! One history of a log, out of the folders of voters that are not running.
 //!
-//! Of a majority of the seats, the one whose log ends last has every acknowledged record. The others fill in what that
+//! Of a majority of the voters, the one whose log ends last has every acknowledged record. The others fill in what that
 //! one has trimmed or cannot read, as far as they are known to agree with it.
 
 use std::path::PathBuf;
@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 
 use tidewater_node::seat;
 
-/// A seat's folder, which no coordinator can take meanwhile.
+/// A voter's folder, which no coordinator can take meanwhile.
 pub struct SeatFolder {
     path: PathBuf,
     disk: Arc<dyn Disk>,
@@ -37,7 +37,7 @@ impl SeatFolder {
     }
 }
 
-/// A log that can only be read. Its readers go on after a record that no seat can give.
+/// A log that can only be read. Its readers go on after a record that no voter can give.
 pub struct SalvagedLog {
     name: LogName,
     /// Each with the last position at which it is known to agree with the first.
@@ -64,7 +64,7 @@ impl SalvagedLog {
         let absences = absences.iter().map(|absence| format!("\n  {absence}")).join("");
         let Some((_, best)) = copies.first() else {
             bail!(
-                "no seat of the log can be read, and nothing has been changed. Give the coordinators' folders with --seat, \
+                "no voter of the log can be read, and nothing has been changed. Give the coordinators' folders with --voter, \
                  or restore a backup. Logs that have yet to be converted need the `rebuild` of the release that wrote \
                  them{absences}"
             );
@@ -74,8 +74,8 @@ impl SalvagedLog {
         let (counted, seats) = (sound.unique_by(|(_, copy)| copy.seating().seat).count(), best.seating().seats);
         ensure!(
             counted >= majority(seats) || accepts_loss,
-            "it takes the disks of {} of the {seats} seats to be sure of every acknowledged update, and {counted} can be \
-             read. Nothing has been changed. Give the others' folders with --seat, or if they are gone for good, give \
+            "it takes the disks of {} of the {seats} voters to be sure of every acknowledged update, and {counted} can be \
+             read. Nothing has been changed. Give the others' folders with --voter, or if they are gone for good, give \
              --accept-loss or restore a backup{absences}",
             majority(seats)
         );
@@ -86,7 +86,7 @@ impl SalvagedLog {
         Ok(Self { name, sources, first, end: best.last() })
     }
 
-    /// The first position that any seat has.
+    /// The first position that any voter has.
     pub fn first(&self) -> Position {
         self.first
     }
@@ -97,7 +97,7 @@ impl SalvagedLog {
 }
 
 fn read_only() -> LogError {
-    LogError::Untrustworthy("the old seats can only be read".into())
+    LogError::Untrustworthy("the old voters can only be read".into())
 }
 
 #[async_trait]
@@ -165,7 +165,7 @@ mod tests {
 
     use super::*;
 
-    /// One seat of three for each text, with a record for each letter. Spaces are trimmed, and a capital is damaged.
+    /// One voter of three for each text, with a record for each letter. Spaces are trimmed, and a capital is damaged.
     async fn salvaged(dir: &Path, copies: &[&str], accepts_loss: bool) -> Result<String> {
         let paths = Vec::from_iter((0..copies.len()).map(|seat| dir.join(seat.to_string())));
         paths.iter().try_for_each(fs::create_dir)?;

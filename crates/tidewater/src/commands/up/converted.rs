@@ -1,6 +1,6 @@
-//! Giving a local cluster its seats, whatever log it had.
+//! Giving a local cluster its voters, whatever log it had.
 //!
-//! The folder's notes name the new seats only once all of them have the whole log. So after a crash at any point the next
+//! The folder's notes name the new voters only once all of them have the whole log. So after a crash at any point the next
 //! start has either the old logs, which it converts again, or the new ones.
 
 use std::fs;
@@ -30,7 +30,7 @@ const NOTE_FILE: &str = "data/seats.toml";
 /// An earlier release kept each record on three of five brokers, and did not start with fewer than this.
 const BROKERS_MIN: usize = 3;
 
-/// What the folder says of its seats.
+/// What the folder says of its voters.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Seating {
     count: usize,
@@ -75,7 +75,7 @@ impl Present {
         })
     }
 
-    /// How many seats keep as many copies as there are now.
+    /// How many voters keep as many copies as there are now.
     pub fn seats_wanted(self) -> usize {
         match self {
             Self::None | Self::Local => COORDINATORS,
@@ -85,7 +85,7 @@ impl Present {
     }
 }
 
-/// What a folder's seats are provided in.
+/// What a folder's voters are provided in.
 pub struct Surroundings<'a> {
     pub folder: &'a Folder,
     /// The first gateway's.
@@ -95,7 +95,7 @@ pub struct Surroundings<'a> {
 }
 
 impl Surroundings<'_> {
-    /// Makes sure that the folder has a seat for each of the coordinators in `settings`, and returns their log.
+    /// Makes sure that the folder has a voter for each of the coordinators in `settings`, and returns their log.
     pub async fn provide_seats(&self, present: Present, settings: &Settings) -> Result<Written<LogSpec>> {
         let count = settings.cluster.seats()?.len();
         let seating = match present {
@@ -112,7 +112,7 @@ impl Surroundings<'_> {
         self.folder.note_replicated_log().map(|()| log)
     }
 
-    /// Hosts the seats of these settings, until the coordinators can.
+    /// Hosts the voters of these settings, until the coordinators can.
     pub async fn take_seats(&self, settings: &Settings) -> Result<OwnSeats> {
         let placing = |(number, address): (usize, &Address)| {
             let listen: SocketAddr = address.parse()?;
@@ -147,7 +147,7 @@ impl Surroundings<'_> {
             }
         };
         let dirs = Vec::from_iter((0..settings.cluster.seats()?.len()).map(|number| coordinator_dir(folder, number)));
-        tracing::info!("converting the logs to {} seats", dirs.len());
+        tracing::info!("converting the logs to {} voters", dirs.len());
         let seats = try_join_all(dirs.iter().map(|dir| Target::folder(dir, label))).await?;
         Conversion { old: &old, name, witnesses, seats: &seats, label, accepts_loss }.run().await?;
         tracing::info!("converted the logs. The old ones are kept, and once the cluster runs you may delete them");

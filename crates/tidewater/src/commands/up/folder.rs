@@ -88,7 +88,7 @@ impl Folder {
         }
     }
 
-    /// Binds it to its seats, whatever it had. An earlier release then refuses it.
+    /// Binds it to its voters, whatever it had. An earlier release then refuses it.
     pub fn note_replicated_log(&self) -> Result<()> {
         self.replace_durably(LOG_KIND_FILE, "replicated")
     }

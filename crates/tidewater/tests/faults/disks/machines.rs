@@ -114,10 +114,10 @@ impl Machines {
     /// Waits until every seat is at work, and gives the one that leads the updates.
     #[track_caller]
     pub fn await_whole(&self) -> usize {
-        wait_for("every seat to be at work", || {
+        wait_for("every voter to be at work", || {
             let status = get(&format!("{}/v1/status", url(&self.ports, GATEWAYS[0]))).ok()?;
             let seats =
-                status["log"]["seats"].as_array().filter(|all| all.iter().all(|it| it["state"] == "at_work"))?;
+                status["log"]["voters"].as_array().filter(|all| all.iter().all(|it| it["state"] == "at_work"))?;
             seats.iter().position(|seat| seat["leads"].as_array().is_some_and(|logs| logs.contains(&"updates".into())))
         })
     }

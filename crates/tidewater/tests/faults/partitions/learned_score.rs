@@ -31,7 +31,7 @@ fn coordinators_are_cut_off_and_cut_apart_and_links_lose_packets() {
             std::thread::sleep(std::time::Duration::from_secs(8));
             clients.progress().acknowledged
         });
-        assert_eq!(before, after, "writes were acknowledged with two seats of five");
+        assert_eq!(before, after, "writes were acknowledged with two voters of five");
         whole();
 
         // TCP sends the packets again, so these links are slow and not broken.

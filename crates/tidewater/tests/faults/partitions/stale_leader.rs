@@ -32,9 +32,9 @@ fn the_logs_move_on_without_it() {
 
 /// Waits until every seat is at work.
 fn leader_of(log: &str) -> &'static str {
-    wait_for("every seat to be at work", || {
+    wait_for("every voter to be at work", || {
         let status = get(&format!("http://{}:7400/v1/status", address(GATEWAYS[1]))).ok()?;
-        let seats = status["log"]["seats"].as_array().filter(|all| all.iter().all(|it| it["state"] == "at_work"))?;
+        let seats = status["log"]["voters"].as_array().filter(|all| all.iter().all(|it| it["state"] == "at_work"))?;
         let leads = |seat: &serde_json::Value| seat["leads"].as_array().is_some_and(|logs| logs.contains(&log.into()));
         Some(COORDINATORS[seats.iter().position(leads)?])
     })

@@ -97,8 +97,8 @@ impl Nodes {
         let host = runtime.block_on(async { tidewater_node::host(&settings, None) }).unwrap();
         for (log, word) in [(host.updates, "updates"), (host.control, "control")] {
             let first = self.path(name).join(format!("log/{word}-{:020}.segment", 1));
-            wait_for("the seat to copy the log", || {
-                let seats = first.exists().then(|| runtime.block_on(log.seats()))??;
+            wait_for("the voter to copy the log", || {
+                let seats = first.exists().then(|| runtime.block_on(log.voters()))??;
                 let has_leader = seats.iter().any(|seat| seat.leads);
                 (has_leader && seats.iter().all(|seat| seat.is_confirmed && seat.problem.is_none())).then_some(())
             });
@@ -140,7 +140,7 @@ impl Nodes {
     /// Stops the nodes, and rebuilds the logs. The new cluster must take a write, and have every call.
     pub fn assert_rebuilt_whole(&mut self) {
         self.kill_all();
-        let seats = COORDINATORS.map(|name| format!("--seat={name}"));
+        let seats = COORDINATORS.map(|name| format!("--voter={name}"));
         let output = self.command(&["rebuild", "--into=new-log"]).args(seats).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         self.start_on("new-log");

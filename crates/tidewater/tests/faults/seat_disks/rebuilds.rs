@@ -69,7 +69,7 @@ fn seats_that_have_made_room_can_do_without_the_newest_checkpoint() {
         let has_trimmed = |name: &&str| {
             nodes.segments(name).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>() < DISK_BYTES / 8
         };
-        wait_for("the seats to make room", || COORDINATORS.iter().all(has_trimmed).then_some(()));
+        wait_for("the voters to make room", || COORDINATORS.iter().all(has_trimmed).then_some(()));
         nodes.kill_all();
         fs::write(newest_base(&nodes), "rot").unwrap();
         COORDINATORS.into_iter().for_each(|name| nodes.disk(name).free());

@@ -120,7 +120,7 @@ pub(crate) async fn brief_crossing(load: &Load) -> Verdict {
 }
 
 /// A number is flagged and unflagged while a feed's replica is paused, and a read shows the flag from the other replica.
-/// That one is frozen before the feed asks. In some runs the pause has so many other writes that its replica leaps.
+/// That one is frozen before the feed asks. In some runs the pause has so many other writes that its replica skips.
 pub(crate) async fn lost_crossing(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let own = watch_flags(load).await?;
@@ -233,7 +233,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
     let mut feed = Subscription::new(&cluster.reader(GATEWAY).await, start, threshold);
     world.sleep(A_WHILE / 4).await;
 
-    // Nobody reads until the next meeting, since nothing is promised of this replica's answers before it.
+    // Nobody reads until the next consistency check, since nothing is promised of this replica's answers before it.
     let faulty = feed.replica().expect("there are three replicas");
     let epoch = cluster.control().replica(faulty).epoch_number();
     cluster.workers_of(faulty).into_iter().for_each(|it| *cluster.node(it).flaw.lock() = Some(Flaw::UntilFullRun));

@@ -18,7 +18,7 @@ use crate::load::Load;
 use crate::stream::{Stream, Write};
 use crate::world::{Condition, Effect, Parties};
 
-/// Far shorter than the time between two meetings, each of which brings a new cutoff.
+/// Far shorter than the time between two consistency checks, each of which brings a new cutoff.
 const A_MOMENT: Duration = Duration::from_secs(1);
 const DENSE_WRITERS: u64 = 4;
 const DENSE_WRITES: u64 = 20;

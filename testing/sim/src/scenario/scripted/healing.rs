@@ -96,7 +96,7 @@ async fn harm_a_machine(load: &Load, has_spares: bool) -> Verdict {
     Ok(())
 }
 
-/// One more harm to a cluster that has come through a storm, with whatever stand-ins and settings that has left. A
+/// One more harm to a cluster that has come through a storm, with whatever replacements and settings that has left. A
 /// machine's workers die or freeze, and return one by one. It costs each replica two epochs at most.
 pub(crate) async fn aftershock(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());

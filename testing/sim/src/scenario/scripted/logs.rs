@@ -145,7 +145,7 @@ pub(crate) async fn short_update_log(load: &Load) -> Verdict {
         let last = served.iter().rposition(has_updates).expect("the load has written");
         world.updates.tamper(|records| records.truncate(pick(&mut rng, [0, last / 2, last])));
         while rng.u8(..200) > 0 && world.updates.end() <= original.len() as u64 {
-            world.updates.push(world, &Record::Meeting.encode());
+            world.updates.push(world, &Record::ConsistencyCheck.encode());
         }
         original
     };
@@ -193,7 +193,7 @@ pub(crate) async fn filled_place(load: &Load) -> Verdict {
         let (original, is_filled) = (world.updates.records(), rng.bool());
         let losing = || {
             world.updates.tamper(|records| records.truncate(position as usize - 1));
-            is_filled.then(|| world.updates.push(world, &Record::Meeting.encode()))
+            is_filled.then(|| world.updates.push(world, &Record::ConsistencyCheck.encode()))
         };
         if go_back(cluster, losing).await.is_some() {
             world.sleep(A_WHILE / 2).await;

@@ -86,7 +86,7 @@ pub(crate) fn setup_with_a_spare(rng: &mut Rng) -> Setup {
     Setup { spares: 1, ..setup_for_full_runs(rng) }
 }
 
-/// A worker is frozen, and its stand-in gets stuck at any point of the refill. The worker wakes, and must go on. Then
+/// A worker is frozen, and its replacement gets stuck at any point of the refill. The worker wakes, and must go on. Then
 /// another is cut off or frozen, and is called back at any moment, whether or not its share is still of use.
 pub(crate) async fn return_during_refill(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
@@ -109,13 +109,13 @@ pub(crate) async fn return_during_refill(load: &Load) -> Verdict {
             require!("noticed", fault.during(cluster, replacing).await.is_some(), "no repair began");
 
             let newest = || cluster.control().newest_epoch().cloned().expect("the cluster has started");
-            let stand_in = node_of(cluster, newest().member(rank));
+            let replacement = node_of(cluster, newest().member(rank));
             let call_back = async || {
                 let back = Amendment::repair(&newest(), vec![rank], vec![epoch.member(rank).clone()], "called back");
                 let record = ControlRecord::Amend(Box::new(back.expect("only one worker is lost")));
                 drop(operator_host(cluster).control.append(record.encode()).await);
             };
-            let stall = Fault::Stall(vec![stand_in]);
+            let stall = Fault::Stall(vec![replacement]);
             if !is_forced {
                 let returning = async {
                     world.sleep(A_WHILE / 4).await;
@@ -139,7 +139,7 @@ pub(crate) async fn return_during_refill(load: &Load) -> Verdict {
                     world.sleep(A_WHILE / 400).await;
                     Ok::<_, Violation>(())
                 };
-                Fault::Stall(vec![stand_in]).during(cluster, world.sleep(A_WHILE / 40)).await;
+                Fault::Stall(vec![replacement]).during(cluster, world.sleep(A_WHILE / 40)).await;
                 Fault::Network(vec![unheard]).during(cluster, overtaking).await?;
             }
             progress(load, GATEWAYS[0]).await?;

@@ -134,7 +134,7 @@ pub(crate) async fn loss_during_repair(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Repairs that leave nobody out interrupt supersteps, migrations, handovers of buckets and each other.
+/// Repairs that leave nobody out interrupt supersteps, migrations, transfers of buckets and each other.
 pub(crate) async fn needless_repairs(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     let mut rng = cluster.world.rng();

@@ -148,7 +148,7 @@ async fn differ_and_mend(load: &Load) -> Verdict {
     let epoch = cluster.control().replica(faulty).epoch_number();
     let own_checkpoints = cluster.control().replica(faulty).checkpoints.clone();
 
-    // Nobody reads until the next meeting, since nothing is promised of this replica's answers before it.
+    // Nobody reads until the next consistency check, since nothing is promised of this replica's answers before it.
     set_flaw(Some(if is_lasting { Flaw::Lasting } else { Flaw::UntilFullRun }));
     client::write(cluster, &GATEWAYS, &Write::flag("flaw", u64::MAX - 9)).await;
     let written = world.now();

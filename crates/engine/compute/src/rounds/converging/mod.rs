@@ -330,7 +330,7 @@ impl<P: ConvergingProgram> OpenEnded for Converging<P> {
         self.read_histories(Channel::MigratedValues(self.number), partition, inbox)
     }
 
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+    fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
         let homes = &peers.homes();
         self.workers = homes.count();
         self.writer.set_homes(homes);

@@ -463,12 +463,12 @@ impl<P: Program> Computation for Fixed<P> {
         self.unpack_vertices(store, inbox)
     }
 
-    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+    fn send_buckets(&mut self, peers: &Peers, outbox: &mut Outbox) {
         let (homes, number) = (peers.homes(), self.rules.number);
         for part in &mut self.parts {
             part.writer.set_homes(&homes);
-            part.handsets.iter_mut().for_each(|handsets| handsets.hand_over(&homes, peers.rank(), outbox));
-            outbox.post(Channel::Members(number), part.groups.hand_over(&homes, peers.rank()));
+            part.handsets.iter_mut().for_each(|handsets| handsets.send_buckets(&homes, peers.rank(), outbox));
+            outbox.post(Channel::Members(number), part.groups.send_buckets(&homes, peers.rank()));
         }
         self.rules.homes = homes;
         if peers.is_leader() {

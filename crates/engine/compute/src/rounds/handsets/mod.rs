@@ -184,7 +184,7 @@ impl Handsets {
     }
 
     /// Goes by a new term's homes from now on, and gives up the handsets that have another home.
-    pub(crate) fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+    pub(crate) fn send_buckets(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
         self.homes = homes.clone();
         let mut buffers = SendBuffers::default();
         let leaving = Vec::from_iter(self.users.iter().filter(|&((handset, _), _)| homes.of(handset) != rank));

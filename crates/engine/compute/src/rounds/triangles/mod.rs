@@ -299,7 +299,7 @@ impl<P: TriangleProgram> OpenEnded for Triangles<P> {
         for_each_number(channel, partition, inbox, |slot, count| _ = self.counts.set(slot, count))
     }
 
-    fn hand_over(&mut self, peers: &Peers, _outbox: &mut Outbox) {
+    fn send_buckets(&mut self, peers: &Peers, _outbox: &mut Outbox) {
         let homes = &peers.homes();
         self.writer.set_homes(homes);
     }

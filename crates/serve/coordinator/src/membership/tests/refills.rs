@@ -192,7 +192,7 @@ fn a_lone_replica_gives_a_worker_that_has_ended_a_moment_to_start_again() {
 }
 
 #[test]
-fn survivors_that_lack_the_memory_for_a_share_keep_their_graphs_until_a_stand_in_comes() {
+fn survivors_that_lack_the_memory_for_a_share_keep_their_graphs_until_a_replacement_comes() {
     let mut refilling = Refilling::new(2, "ab cd ef", "");
     refilling.scene.worker('a').checks.graph_percent = 6 * 60;
     refilling.silence("cd");
@@ -297,7 +297,7 @@ fn a_large_replica_that_was_cut_off_goes_on_though_its_workers_are_heard_again_o
 }
 
 #[test]
-fn a_loss_during_a_refill_leaves_its_stand_in_at_its_rank_and_a_return_does_not_disturb_it() {
+fn a_loss_during_a_refill_leaves_its_replacement_at_its_rank_and_a_return_does_not_disturb_it() {
     let mut refilling = Refilling::new(2, "a b c d e f", "ST");
     refilling.are_terms_quick = false;
     refilling.silence("b");
@@ -311,7 +311,7 @@ fn a_loss_during_a_refill_leaves_its_stand_in_at_its_rank_and_a_return_does_not_
 }
 
 #[test]
-fn workers_that_wake_before_their_stand_ins_are_ready_go_on_once_all_have_the_survivors_superstep() {
+fn workers_that_wake_before_their_replacements_are_ready_go_on_once_all_have_the_survivors_superstep() {
     for (replicas, superstep, outcome) in [(1, 7, &["abcdef"][..]), (2, 7, &["abcdef"]), (2, 6, &[])] {
         let mut refilling = Refilling::new(replicas, "ab cd ef", "ST");
         refilling.are_terms_quick = false;
@@ -344,7 +344,7 @@ fn a_worker_that_is_lost_with_the_holder_of_its_tail_takes_a_new_epoch() {
 }
 
 #[test]
-fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_stand_ins_from_its_own_first() {
+fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_replacements_from_its_own_first() {
     for (replicas, zones, ranks) in [(1, "11223333", "abSTef"), (2, "11111131", "abTSef")] {
         let mut refilling = Refilling::new(replicas, "a b c d e f", "ST");
         let mut states = refilling.scene.state.replicas().to_vec();
@@ -368,7 +368,7 @@ fn a_lone_replica_refills_a_whole_zone_and_one_of_several_takes_stand_ins_from_i
 }
 
 #[test]
-fn no_stand_in_comes_from_the_other_replicas_zone_and_the_lost_worker_is_waited_for_instead() {
+fn no_replacement_comes_from_the_other_replicas_zone_and_the_lost_worker_is_waited_for_instead() {
     let mut refilling = large(2, "S").in_zones("1abcd 2wxyzS");
     refilling.silence("b");
     assert!(refilling.run(60.0).is_empty());
@@ -382,7 +382,7 @@ fn no_stand_in_comes_from_the_other_replicas_zone_and_the_lost_worker_is_waited_
 }
 
 #[test]
-fn a_stand_in_that_has_joined_the_two_replicas_zones_leaves_once_the_replicas_own_worker_is_back() {
+fn a_replacement_that_has_joined_the_two_replicas_zones_leaves_once_the_replicas_own_worker_is_back() {
     for (zones, ranks) in [("1abcd 2wxyzS", "a.cdb"), ("1abcd 2wxyz 3S", "aScd"), ("1acwx 2bdyzS", "aScd")] {
         let mut refilling = Refilling::new(2, "a b c d", "S");
         refilling.silence("b");
@@ -396,7 +396,7 @@ fn a_stand_in_that_has_joined_the_two_replicas_zones_leaves_once_the_replicas_ow
 }
 
 #[test]
-fn no_stand_in_has_another_build_is_retired_or_is_sick() {
+fn no_replacement_has_another_build_is_retired_or_is_sick() {
     let harms: [fn(&mut Scene); 3] = [
         |scene| scene.worker('S').build = 1,
         |scene| scene.retire("S", false),

@@ -1,4 +1,4 @@
-//! Which zone a replica's stand-ins come from.
+//! Which zone a replica's replacements come from.
 
 use super::*;
 
@@ -21,7 +21,7 @@ fn chosen(replicas: usize, workers: &str) -> String {
 }
 
 #[test]
-fn one_of_several_replicas_takes_stand_ins_from_its_own_zone_or_else_from_one_that_no_other_uses() {
+fn one_of_several_replicas_takes_replacements_from_its_own_zone_or_else_from_one_that_no_other_uses() {
     assert_eq!(chosen(2, "a1 b1 R2 S3 T1"), "Tab");
     assert_eq!(chosen(2, "a1 b1 R2 S3"), "abS");
     assert_eq!(chosen(2, "a1 b1 R2"), "ab");

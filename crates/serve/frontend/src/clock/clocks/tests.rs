@@ -120,16 +120,16 @@ fn poll_beside_stream(clocks: &mut Clocks, stream: i64, ash: i64, birch: i64) {
 }
 
 #[test]
-fn clocks_that_leap_together_are_followed_only_a_little_way_or_where_the_stream_is() {
-    for leap in [YEAR, -YEAR] {
+fn clocks_that_jump_together_are_followed_only_a_little_way_or_where_the_stream_is() {
+    for jump in [YEAR, -YEAR] {
         let mut clocks = clocks(0, two_machines(0, 0));
-        poll_beside_stream(&mut clocks, -9, leap, leap);
-        assert_eq!(clocks.rough_present(off_by(leap), Duration::ZERO, 1800), None);
-        assert_eq!(clocks.surely_reached(TRUTH - 9, Duration::ZERO), if leap > 0 { TRUTH } else { TRUTH - 9 });
+        poll_beside_stream(&mut clocks, -9, jump, jump);
+        assert_eq!(clocks.rough_present(off_by(jump), Duration::ZERO, 1800), None);
+        assert_eq!(clocks.surely_reached(TRUTH - 9, Duration::ZERO), if jump > 0 { TRUTH } else { TRUTH - 9 });
         poll_beside_stream(&mut clocks, -9, 0, 0);
         assert_eq!(clocks.present(off_by(0), Duration::ZERO), Some(TRUTH));
-        poll_beside_stream(&mut clocks, leap, leap, leap);
-        assert_eq!(clocks.present(off_by(leap), Duration::ZERO), Some(off_by(leap).time(Duration::ZERO)));
+        poll_beside_stream(&mut clocks, jump, jump, jump);
+        assert_eq!(clocks.present(off_by(jump), Duration::ZERO), Some(off_by(jump).time(Duration::ZERO)));
     }
     let (mut clocks, step) = (clocks(0, two_machines(0, 0)), WEEK / 10);
     poll_beside_stream(&mut clocks, -YEAR, step.into(), step.into());

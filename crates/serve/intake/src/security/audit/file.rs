@@ -106,7 +106,7 @@ impl AuditFile {
     async fn append_as(&self, lines: Vec<u8>, withdrawal: Vec<u8>, durability: Durability) -> io::Result<()> {
         let (done, outcome) = oneshot::channel();
         let jobs = self.jobs.clone();
-        self.hand_over(lines, durability, move |written| {
+        self.submit(lines, durability, move |written| {
             let is_in_file = written.as_ref().err().is_none_or(is_unsynced);
             drop(done.send((written, Withdrawal { lines: if is_in_file { withdrawal } else { Vec::new() }, jobs })));
         });
@@ -131,11 +131,11 @@ impl AuditFile {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let (done, outcome) = mpsc::channel();
-        self.hand_over(lines, Durability::Written, move |written| drop(done.send(written)));
+        self.submit(lines, Durability::Written, move |written| drop(done.send(written)));
         outcome.recv_timeout(AUDIT_WRITE_LIMIT).map_err(|_| io::ErrorKind::TimedOut)?
     }
 
-    fn hand_over(&self, lines: Vec<u8>, durability: Durability, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+    fn submit(&self, lines: Vec<u8>, durability: Durability, done: impl FnOnce(io::Result<()>) + Send + 'static) {
         self.jobs.send(Job { lines, durability, done: Box::new(done) }).expect("the thread lasts as long as the file");
     }
 }

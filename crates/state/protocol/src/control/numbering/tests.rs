@@ -39,7 +39,7 @@ fn superstep(state: &mut ControlState, records: u64) -> Superstep {
     }
     let number = match state.turns_of(cutoff) {
         Some(turns) => turns.next(state.declared.superstep, 0).unwrap(),
-        None => state.leap_of(epoch).unwrap_or(0).max(state.declared.superstep) + 1,
+        None => state.renumbering_of(epoch).unwrap_or(0).max(state.declared.superstep) + 1,
     };
     assert!(declare(state, 0, number, cutoff));
     number
@@ -68,7 +68,7 @@ fn restored(backup: &ControlState) -> ControlState {
 /// A cluster of version 15, whose numbers are ahead of the clock by three restores and a long log.
 fn of_version_15(replicas: usize) -> ControlState {
     let mut state = ControlState::default();
-    log(&mut state, ControlRecord::Leap { epoch: 1, present: TODAY.as_micros() as u64 + (3 << 40) });
+    log(&mut state, ControlRecord::ReleasedRenumber { epoch: 1, present: TODAY.as_micros() as u64 + (3 << 40) });
     let claim = epoch(&state, 0, replicas);
     log(&mut state, ControlRecord::Claim(Arc::new(claim)));
     superstep(&mut state, 1_000_000_000);
@@ -118,13 +118,13 @@ fn a_restore_passes_its_backup_by_a_margin_if_the_clocks_are_behind_or_absurd() 
 }
 
 #[test]
-fn a_logged_leap_of_version_15_raises_the_origin_and_ends_the_other_epochs_unless_it_is_behind_or_absurd() {
+fn a_logged_renumbering_of_version_15_raises_the_origin_and_ends_the_other_epochs_unless_it_is_behind_or_absurd() {
     let claim = |number, replica| Epoch { number, replica, replicas: 2, ..Epoch::on_machines(["m"]) };
-    for (present, origin) in [(5_000_001, 5_001_000), (0, 0), (LEAP_MAX + 1, 0)] {
+    for (present, origin) in [(5_000_001, 5_001_000), (0, 0), (RENUMBERING_MAX + 1, 0)] {
         let mut state = ControlState::default();
         state.apply(1, ControlRecord::Claim(Arc::new(claim(1, 0))));
         state.apply(2, ControlRecord::Claim(Arc::new(claim(2, 1))));
-        state.apply(3, ControlRecord::Leap { epoch: 3, present });
+        state.apply(3, ControlRecord::ReleasedRenumber { epoch: 3, present });
         state.apply(4, ControlRecord::Claim(Arc::new(claim(3, 0))));
         assert_eq!(state.numbering, Numbering::ByCutoff { origin });
         assert_eq!(state.turns_of(7), Some(Turns { first: origin + 7_000 }));

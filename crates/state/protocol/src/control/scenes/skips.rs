@@ -4,7 +4,7 @@ use super::*;
 
 const POSITION: Position = 2;
 
-/// Replica 0 has halted on the position after the last meeting. Replica 1's one worker has this status.
+/// Replica 0 has halted on the position after the last consistency check. Replica 1's one worker has this status.
 fn halted_beside(status: Option<WorkerStatus>) -> Scene {
     let mut scene = Scene::new(2);
     halt(&mut scene, 0);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_model::leap::{Count, Estimate, LeapState, released_lead_max};
+use tidewater_model::time_jump::{Count, Estimate, TimeJumpState, released_lead_max};
 use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId};
 
 const WAITING_MAX: usize = 30_000;
@@ -11,7 +11,7 @@ const UNDATED_MAX: u64 = 300_000;
 
 /// The calls that wait, and what decides whether they must.
 #[derive(Clone, Debug)]
-pub(crate) struct Leaps {
+pub(crate) struct TimeJumps {
     window: Time,
     is_live: bool,
     /// By seventieth of the window.
@@ -32,17 +32,17 @@ struct Order {
     estimate: Option<Estimate>,
 }
 
-impl Leaps {
+impl TimeJumps {
     /// Earlier builds took the calls from before the first dated record for the greatest number, all made at stream time.
     pub(crate) fn new(window: Time, now: Time) -> Self {
-        let mut leaps = Self::resume(window, LeapState::default());
+        let mut time_jumps = Self::resume(window, TimeJumpState::default());
         if now > 0 {
-            leaps.count(now, UNDATED_MAX);
+            time_jumps.count(now, UNDATED_MAX);
         }
-        leaps
+        time_jumps
     }
 
-    pub(crate) fn resume(window: Time, state: LeapState) -> Self {
+    pub(crate) fn resume(window: Time, state: TimeJumpState) -> Self {
         let applied = state.calls_by_slice.into_iter().collect();
         let order = state.support.map(|it| Order {
             previous: it.previous,
@@ -90,7 +90,7 @@ impl Leaps {
         let tenth = self.window.div_ceil(10);
         let is_early = || match &self.order {
             Some(order) => call.time > now.saturating_add(tenth) || !self.is_allowed(order, now, call.time, 0),
-            None => self.is_leap(now, call.time),
+            None => self.is_time_jump(now, call.time),
         };
         let must_wait = is_guarded && matches!(dating.sender, Sender::Writer | Sender::ReleasedWriter) && is_early();
         let slice = call.time / self.slice();
@@ -139,7 +139,7 @@ impl Leaps {
             let others = (possible - released) as u64;
             let is_held = match &self.order {
                 Some(order) => !self.is_allowed(order, now, time, order.evidence.min(10 * others)),
-                None => self.is_leap(now, time) && self.ended(now, time) > 10 * others,
+                None => self.is_time_jump(now, time) && self.ended(now, time) > 10 * others,
             };
             if is_held && !is_confirmed && self.waiting.len() - released < WAITING_MAX {
                 break;
@@ -182,7 +182,7 @@ impl Leaps {
     }
 
     /// Whether earlier builds had a call wait.
-    fn is_leap(&self, now: Time, time: Time) -> bool {
+    fn is_time_jump(&self, now: Time, time: Time) -> bool {
         let tenth = self.window.div_ceil(10);
         let is_lone = || {
             let first = time.saturating_sub(2 * tenth) / self.slice();

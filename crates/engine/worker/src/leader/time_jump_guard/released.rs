@@ -2,7 +2,7 @@
 //! another graph.
 
 use tidewater_model::Time;
-use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
+use tidewater_model::time_jump::{WAITING_CALLS_MAX, stride};
 
 use super::Judge;
 

@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
-use tidewater_model::leap::{
-    Count, ENDED_CALLS_PER_CALL, Estimate, LeapState, Rule, SLICES_PER_WINDOW, Support, WAITING_CALLS_MAX,
+use tidewater_model::time_jump::{
+    Count, ENDED_CALLS_PER_CALL, Estimate, Rule, SLICES_PER_WINDOW, Support, TimeJumpState, WAITING_CALLS_MAX,
     released_lead_max, slice_length, stride,
 };
 use tidewater_model::{Change, Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId};
@@ -32,7 +32,7 @@ use self::waiting_calls::WaitingCalls;
 /// However short the window, a stream that is this many seconds behind is at the present.
 const LIVE_LAG_MIN: Time = 60;
 
-/// More calls than this could hold no leap back.
+/// More calls than this could hold no jump back.
 const UNDATED_CALLS_MAX: u64 = WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL;
 
 /// A census takes an edge for at most so many calls. A steady stream can pay for a hundred times its own.
@@ -43,9 +43,9 @@ const CENSUS_CALLS_MIN: u64 = 2 * SLICES_PER_WINDOW as u64;
 
 /// What the rule remembers of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "LeapState", into = "LeapState")]
-pub(super) struct LeapGuard {
-    /// 1 once stream time has been at the present. From then on, no leap is longer than the real time that has passed.
+#[serde(from = "TimeJumpState", into = "TimeJumpState")]
+pub(super) struct TimeJumpGuard {
+    /// 1 once stream time has been at the present. From then on, no jump is longer than the real time that has passed.
     is_live: Checked<u8>,
     recent: RecentCalls,
     waiting: WaitingCalls,
@@ -56,11 +56,11 @@ pub(super) struct LeapGuard {
 
 /// The guard at work on one record.
 pub(super) struct Judge<'a> {
-    guard: &'a mut LeapGuard,
+    guard: &'a mut TimeJumpGuard,
     window: Time,
     dating: Option<Dating>,
     /// Whether this record's dates could harm the graph,
-    may_leap: bool,
+    may_jump: bool,
     /// and whether its inserts need evidence to move stream time.
     may_wait: bool,
     /// The length of the slices of time by which calls are counted.
@@ -68,7 +68,7 @@ pub(super) struct Judge<'a> {
     now: Time,
 }
 
-impl LeapGuard {
+impl TimeJumpGuard {
     /// Begins at the log's first dated record. The released rule takes all earlier calls to have been made at stream time.
     pub(super) fn new(window: Time, stream_time: Time) -> Self {
         let mut guard = Self::default();
@@ -142,9 +142,9 @@ impl LeapGuard {
     }
 
     pub(super) fn judge(&mut self, window: Time, now: Time, dating: Option<Dating>) -> Judge<'_> {
-        let may_leap = dating.is_some_and(|dating| dating.may_leap(self.is_live()));
+        let may_jump = dating.is_some_and(|dating| dating.may_jump(self.is_live()));
         let may_wait = dating.is_some_and(|dating| dating.may_wait(self.is_live()));
-        Judge { guard: self, window, dating, may_leap, may_wait, slice: slice_length(window), now }
+        Judge { guard: self, window, dating, may_jump, may_wait, slice: slice_length(window), now }
     }
 }
 
@@ -158,7 +158,7 @@ impl Judge<'_> {
     #[inline]
     pub(super) fn admit(&mut self, call: Edge, fields: Option<Fields>) -> bool {
         let is_near = !self.may_wait || call.time <= self.now || self.is_near(call.time);
-        if let Some(arrivals) = self.guard.arrivals.as_mut().filter(|_| self.may_leap) {
+        if let Some(arrivals) = self.guard.arrivals.as_mut().filter(|_| self.may_jump) {
             arrivals.note(self.window, call.time, call.time / self.slice, !is_near);
         }
         if is_near {
@@ -239,8 +239,8 @@ impl Judge<'_> {
     }
 }
 
-impl From<LeapState> for LeapGuard {
-    fn from(state: LeapState) -> Self {
+impl From<TimeJumpState> for TimeJumpGuard {
+    fn from(state: TimeJumpState) -> Self {
         let arrivals = state.support.as_ref().map(Arrivals::resume);
         let estimate = state.support.and_then(|support| support.estimate);
         let mut guard = Self { is_live: Checked::new(state.is_live.into()), arrivals, estimate, ..Self::default() };
@@ -250,13 +250,13 @@ impl From<LeapState> for LeapGuard {
     }
 }
 
-impl From<LeapGuard> for LeapState {
-    fn from(guard: LeapGuard) -> Self {
+impl From<TimeJumpGuard> for TimeJumpState {
+    fn from(guard: TimeJumpGuard) -> Self {
         Self {
             is_live: guard.is_live(),
             calls_by_slice: guard.recent.iter().collect(),
             waiting: guard.waiting.iter().collect(),
-            kept_leap: None,
+            kept_time_jump: None,
             support: guard.arrivals.map(|arrivals| Support { estimate: guard.estimate, ..arrivals.save() }),
         }
     }

@@ -22,7 +22,7 @@ const RUNS_PER_TURN: usize = 64;
 
 /// The partitions that one worker has read on behalf of others. Their vertices' places are where those are to go.
 #[derive(Default)]
-pub(crate) struct Handover {
+pub(crate) struct Redistribution {
     graphs: Vec<Store>,
     /// Those places, for the workers that hold mirrors of the vertices.
     announcements: SendBuffers,
@@ -37,7 +37,7 @@ impl Aggregate for Unfinished {
     const TAG: [u8; 4] = *b"hand";
 }
 
-impl Handover {
+impl Redistribution {
     /// Adds a partition whose vertices all go to their homes, as every other's do.
     pub(super) fn add_by_homes(&mut self, mut graph: Store, homes: &Homes) {
         for lane in graph.lanes_mut() {
@@ -49,7 +49,7 @@ impl Handover {
     }
 
     /// Adds a partition that is left over. `reader_of` says who has read each old partition, and `new_owner` what
-    /// becomes of a mirror, unless another handover announces otherwise.
+    /// becomes of a mirror, unless another redistribution announces otherwise.
     pub(super) fn add_in_runs(
         &mut self,
         mut graph: Store,
@@ -173,11 +173,11 @@ mod tests {
             }
 
             let loader = Loader::new(peers.host(), peers.memory());
-            let Restored { graph, handover, .. } =
+            let Restored { graph, redistribution, .. } =
                 Restored::read(&loader, &checkpoint, &peers, &Shape::of(&peers), drop).await?;
             drop(loader);
             let mut shard = Shard::new(&peers, graph);
-            handover.unwrap().carry_out(&mut peers, &mut shard).await?;
+            redistribution.unwrap().carry_out(&mut peers, &mut shard).await?;
             shard.build_directory(&mut peers).await?;
             reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
             for head in shard.store().lanes().iter().flat_map(Lane::heads).filter(|head| head.is_used()) {

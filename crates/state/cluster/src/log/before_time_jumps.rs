@@ -1,4 +1,4 @@
-//! The store's copy of the records that lead up to a leap of stream time, or that follow a point from which imports can be
+//! The store's copy of the records that lead up to a jump of stream time, or that follow a point from which imports can be
 //! undone, and of the chunks that they name.
 //!
 //! A log can be trimmed only from its beginning. With this copy it need not be kept for as long as the way back is.
@@ -20,9 +20,9 @@ const LOOK_PAUSE: Duration = Duration::from_secs(2);
 
 /// That copy, of one cluster.
 #[derive(Clone, Copy)]
-pub struct BeforeLeaps(pub ClusterId);
+pub struct BeforeTimeJumps(pub ClusterId);
 
-impl BeforeLeaps {
+impl BeforeTimeJumps {
     /// Returns once the store has these records. Their chunks must have been put first, and count among the `bytes`.
     pub async fn put(self, store: &dyn Store, segment: &Segment, bytes: usize) -> Result<(), StoreError> {
         shelf::put_segment(store, &self.records_folder(), segment, bytes).await
@@ -56,9 +56,9 @@ impl BeforeLeaps {
             .sum()
     }
 
-    /// Whether this is the key of a copy that no leap or undo needs any more. A backup that is under way may still read it.
+    /// Whether this is the key of a copy that no jump or undo needs any more. A backup that is under way may still read it.
     ///
-    /// It must lie before what the caller has `trimmed`, since a stale `state` may not know of the leap that it is for.
+    /// It must lie before what the caller has `trimmed`, since a stale `state` may not know of the time jump that it is for.
     pub fn is_garbage(self, key: &str, state: &ControlState, trimmed: Position) -> bool {
         let is_needed = |held: RangeInclusive<Position>| {
             let mut ways = state.ways_back().chain(state.way_back_to_undo_points(Position::MAX));
@@ -104,7 +104,7 @@ impl BeforeLeaps {
 
 struct Reader {
     host: Host,
-    copy: BeforeLeaps,
+    copy: BeforeTimeJumps,
     /// It goes on after the unread records.
     log: Box<dyn LogReader>,
     /// The last record that was handed out.

@@ -1,17 +1,17 @@
-//! Copying the records that lead up to a leap of stream time, or that an undo would replay, to the store. The log can then
+//! Copying the records that lead up to a jump of stream time, or that an undo would replay, to the store. The log can then
 //! be trimmed past them.
 //!
 //! The store's listing tells how far the copy has come, so any later coordinator goes on with it.
 
 use bytes::Bytes;
 use tidewater_cluster::chunk_copy;
-use tidewater_cluster::log::{BeforeLeaps, Segment};
+use tidewater_cluster::log::{BeforeTimeJumps, Segment};
 use tidewater_host::{Entry, Host, LogError, StoreError};
 use tidewater_model::{BulkChunk, Position, Record};
 use tidewater_protocol::control::{ControlState, Skips, WayBack};
 
 use crate::limits::LOOK_LIMIT;
-use crate::limits::leap_copier::{SEGMENT_BYTES, SEGMENTS_PER_RUN_MAX};
+use crate::limits::time_jump_copier::{SEGMENT_BYTES, SEGMENTS_PER_RUN_MAX};
 
 /// Goes on copying what a trim before `position` would take of any way back, and returns how far it is safe to trim.
 pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut position: Position) -> Position {
@@ -19,7 +19,8 @@ pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut pos
         if position <= way.starts[0] {
             continue;
         }
-        let copier = Copier { host, copy: BeforeLeaps(state.cluster().unwrap_or_default()), skips: Skips::of(state) };
+        let copier =
+            Copier { host, copy: BeforeTimeJumps(state.cluster().unwrap_or_default()), skips: Skips::of(state) };
         // Until they are declared, the log may yet have other records there.
         let outcome = if state.declared().cutoff > way.last { copier.go_on(&way).await } else { Ok(false) };
         if let Err(error) = &outcome {
@@ -34,7 +35,7 @@ pub(crate) async fn make_way_for_trim(host: &Host, state: &ControlState, mut pos
 
 struct Copier<'a> {
     host: &'a Host,
-    copy: BeforeLeaps,
+    copy: BeforeTimeJumps,
     skips: Skips,
 }
 
@@ -47,7 +48,7 @@ impl Copier<'_> {
             done = match stored.iter().find(|held| held.contains(&(done + 1))) {
                 Some(held) => *held.end(),
                 None => match self.copy_segment(done, way.last).await {
-                    // The older checkpoints may have lost their records before the leap came.
+                    // The older checkpoints may have lost their records before the time jump came.
                     Err(LogError::Trimmed(_)) => way.starts.iter().copied().find(|&it| it > done).unwrap_or(way.last),
                     outcome => outcome.inspect(|_| segments += 1)?,
                 },
@@ -103,14 +104,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_log_is_trimmed_past_a_leap_only_once_the_store_has_all_that_is_left_of_the_way_back() {
+    fn the_log_is_trimmed_past_a_time_jump_only_once_the_store_has_all_that_is_left_of_the_way_back() {
         let saved = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
         let declaration = Declaration { superstep: 1, cutoff: 50, log_checksum: 0, record_id: None };
         let records = [
             ControlRecord::Claim(Arc::new(Epoch::on_machines(["m"]))),
             saved(1),
             saved(2),
-            ControlRecord::LeapHold { cutoff: 45, leap: Some(45) },
+            ControlRecord::TimeJumpHold { cutoff: 45, time_jump: Some(45) },
             ControlRecord::Declare { epoch: 1, term: 0, declaration },
         ];
         let mut state = ControlState::default();
@@ -131,7 +132,7 @@ mod tests {
             assert_eq!(make_way_for_trim(&host, &state, 50).await, 50);
             let host = trimmed_through(49);
 
-            let mut reader = BeforeLeaps(state.cluster().unwrap()).read_after(&host, 20);
+            let mut reader = BeforeTimeJumps(state.cluster().unwrap()).read_after(&host, 20);
             for position in 21..45 {
                 assert!(reader.next().await == Ok(Entry { position, payload: payload.clone() }), "at {position}");
             }

@@ -1,4 +1,4 @@
-//! How earlier releases let stream time leap only on evidence: what their gateways logged of the time, and what is
+//! How earlier releases let stream time jump only on evidence: what their gateways logged of the time, and what is
 //! remembered of their logs.
 //!
 //! It is frozen, since those logs must replay to the same graph. Today's gateways refuse a call that is out of
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::rule::Rule;
 use crate::{Edge, Fields, Position, Time};
 
-/// Once so many calls wait, they are evidence enough for any leap.
+/// Once so many calls wait, they are evidence enough for any jump.
 pub const WAITING_CALLS_MAX: u64 = 30_000;
 
 /// The most calls that a move of stream time may end for each call that speaks for it,
@@ -28,7 +28,7 @@ pub fn slice_length(window: Time) -> Time {
     window.div_ceil(SLICES_PER_WINDOW)
 }
 
-/// The longest move of stream time that is no leap: a tenth of the window.
+/// The longest move of stream time that is no jump: a tenth of the window.
 pub fn stride(window: Time) -> Time {
     window.div_ceil(10)
 }
@@ -79,14 +79,14 @@ pub struct Dating {
 
 impl Dating {
     /// Whether a wrong date in the record could harm the graph. A stream that `is_live` has been at the present before, so
-    /// it leaps no further than real time has gone.
-    pub fn may_leap(self, is_live: bool) -> bool {
+    /// it jumps no further than real time has gone.
+    pub fn may_jump(self, is_live: bool) -> bool {
         !is_live || self.basis == TimeBasis::Unproven
     }
 
-    /// Whether the record's calls need evidence for a leap.
+    /// Whether the record's calls need evidence for a time jump.
     pub fn may_wait(self, is_live: bool) -> bool {
-        matches!(self.sender, Sender::Writer | Sender::ReleasedWriter) && self.may_leap(is_live)
+        matches!(self.sender, Sender::Writer | Sender::ReleasedWriter) && self.may_jump(is_live)
     }
 }
 
@@ -130,26 +130,26 @@ impl Sender {
     }
 }
 
-/// A leap that ended much of the graph.
+/// A jump that ended much of the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leap {
+pub struct TimeJump {
     /// The record that brought it about.
     pub position: Position,
-    /// The stream time that it, or a later such leap, reached.
+    /// The stream time that it, or a later such jump, reached.
     pub time: Time,
 }
 
 /// All that the rule remembers of the log, as a checkpoint stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeapState {
+pub struct TimeJumpState {
     /// Whether stream time has ever been at the present.
     pub is_live: bool,
     /// How many calls have been applied in each recent seventieth of the window, by the number of that slice of time.
     pub calls_by_slice: Vec<(Time, u64)>,
     /// The calls that wait, earliest first.
     pub waiting: Vec<(Edge, Option<Fields>)>,
-    /// The leap from before which the graph was to be kept. The control log has that, so it is no longer read.
-    pub kept_leap: Option<Leap>,
+    /// The jump from before which the graph was to be kept. The control log has that, so it is no longer read.
+    pub kept_time_jump: Option<TimeJump>,
     /// From the first record on whose sender is not [released](Sender::is_released).
     pub support: Option<Support>,
 }
@@ -170,7 +170,7 @@ pub struct Support {
     #[allow(missing_docs)]
     pub kept_since: Option<Time>,
     #[allow(missing_docs)]
-    pub named_leap: Option<(Position, u64)>,
+    pub named_time_jump: Option<(Position, u64)>,
     /// Until a [census](Sender::Census) has corrected it.
     pub estimate: Option<Estimate>,
 }
@@ -180,6 +180,6 @@ pub struct Support {
 pub struct Estimate {
     /// The slice of time with which that window ends.
     pub newest: Time,
-    /// One for each id that had been seen, up to as many as can hold a leap back.
+    /// One for each id that had been seen, up to as many as can hold a time jump back.
     pub calls: u64,
 }

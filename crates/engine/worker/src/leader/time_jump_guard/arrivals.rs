@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_graph::CrossChecked;
 use tidewater_model::Time;
-use tidewater_model::leap::{ENDED_CALLS_PER_CALL, Support, contradicts, is_in_order};
+use tidewater_model::time_jump::{ENDED_CALLS_PER_CALL, Support, contradicts, is_in_order};
 
 use super::recent_calls::RING_SLICES;
 

@@ -90,7 +90,7 @@ fn a_call_counts_once_stream_time_nears_it_unless_its_edge_was_expired_meanwhile
 }
 
 #[test]
-fn a_leap_that_ends_few_calls_needs_no_evidence() {
+fn a_time_jump_that_ends_few_calls_needs_no_evidence() {
     let mut log = Log::replaying();
     log.send(Some(WRITER), calls(0..1, LAST_MONTH + 6 * DAY));
     assert_eq!(log.state(), (LAST_MONTH + 6 * DAY, 1001, 0));

@@ -1,4 +1,4 @@
-//! A cluster of an earlier release, with calls that wait and graphs from before two leaps, loses none of them.
+//! A cluster of an earlier release, with calls that wait and graphs from before two time jumps, loses none of them.
 //!
 //! `samples/leaps/make.sh` made the archive. Never make it again.
 
@@ -13,8 +13,8 @@ use super::*;
 
 const DAY: u32 = 86_400;
 const STREAM_TIME: u32 = 1_606_091_200;
-/// The last positions before the two leaps.
-const BEFORE_LEAPS: [u64; 2] = [5, 443];
+/// The last positions before the two time jumps.
+const BEFORE_TIME_JUMPS: [u64; 2] = [5, 443];
 const OPTIONS: [&str; 4] =
     ["--workers=1", "--trim-after=10ms", "--checkpoint-interval=100ms", "--take-old-calls=false"];
 
@@ -88,7 +88,7 @@ async fn the_command_that_its_status_names_releases_the_calls_wherever_the_windo
 }
 
 #[tokio::test]
-async fn both_graphs_from_before_its_leaps_can_be_restored_until_an_operator_forgets_them() {
+async fn both_graphs_from_before_its_time_jumps_can_be_restored_until_an_operator_forgets_them() {
     let (cluster, sample) = upgraded().await;
     let until = date(STREAM_TIME).to_string();
     run(&cluster, &["advance", &until]).unwrap();
@@ -96,8 +96,8 @@ async fn both_graphs_from_before_its_leaps_can_be_restored_until_an_operator_for
     for round in 0..6 {
         outgrow_base(&cluster, &format!("marks-{round}")).await;
     }
-    assert_eq!(status(&cluster).await.position_before_leap, Some(BEFORE_LEAPS[1]));
-    for last in BEFORE_LEAPS {
+    assert_eq!(status(&cluster).await.position_before_leap, Some(BEFORE_TIME_JUMPS[1]));
+    for last in BEFORE_TIME_JUMPS {
         let name = format!("before-{last}");
         run(&cluster, &["backup", "--out", &name, "--up-to", &last.to_string()]).unwrap();
         assert_eq!(edges(&start_restored(&cluster, &name, &["--workers=1"]).await).await, exported(&sample, &name));
@@ -118,7 +118,7 @@ async fn a_rebuild_keeps_its_waiting_calls_and_both_graphs_and_says_where() {
     let said = run(&cluster, &["rebuild", "--dir", "."]).unwrap();
     let places = Vec::from_iter(said.lines().filter_map(|line| Some(line.split_once("backed up in ")?.1)));
     assert_eq!(places.len(), 2, "{said}");
-    for (place, last) in places.into_iter().rev().zip(BEFORE_LEAPS) {
+    for (place, last) in places.into_iter().rev().zip(BEFORE_TIME_JUMPS) {
         let restored = start_restored(&cluster, place, &["--workers=1"]).await;
         assert_eq!(edges(&restored).await, exported(&sample, &format!("before-{last}")), "{said}");
     }

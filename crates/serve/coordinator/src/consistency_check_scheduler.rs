@@ -1,27 +1,27 @@
-//! When to call the replicas to a meeting, and which of them to find absent. It does no I/O.
+//! When to call the replicas to a consistency check, and which of them to find absent. It does no I/O.
 
 use std::time::Duration;
 
 use tidewater_model::Position;
 use tidewater_protocol::control::{ControlRecord, ControlState, ReplicaState};
 
-use crate::limits::meeting_scheduler::{HURRIED_INTERVAL, LATENESS_MAX, MEETING_INTERVAL};
+use crate::limits::consistency_check_scheduler::{CONSISTENCY_CHECK_INTERVAL, HURRIED_INTERVAL, LATENESS_MAX};
 
-/// The clocks of meetings. The control log's rules have none, so this turns time into records.
+/// The clocks of consistency checks. The control log's rules have none, so this turns time into records.
 #[derive(Debug, Default)]
-pub(crate) struct MeetingScheduler {
-    /// Where and when this coordinator last called a meeting.
+pub(crate) struct ConsistencyCheckScheduler {
+    /// Where and when this coordinator last called a consistency check.
     called: Option<(Position, Duration)>,
-    /// The meeting whose latecomers are awaited, and when the first arrival was seen.
+    /// The consistency check whose latecomers are awaited, and when the first arrival was seen.
     open: Option<(Position, Duration)>,
-    /// The last meeting whose time is up.
+    /// The last consistency check whose time is up.
     closed: Position,
 }
 
-impl MeetingScheduler {
-    /// Whether to call a meeting now. An idle cluster whose replicas are in step, or down, has none, so its log stays as
+impl ConsistencyCheckScheduler {
+    /// Whether to call a consistency check now. An idle cluster whose replicas are in step, or down, has none, so its log stays as
     /// it is.
-    pub(crate) fn is_meeting_due(&self, state: &ControlState, has_stopped: &[bool], now: Duration) -> bool {
+    pub(crate) fn is_consistency_check_due(&self, state: &ControlState, has_stopped: &[bool], now: Duration) -> bool {
         let called = self.called.map_or(0, |(position, _)| position);
         if state.replicas().len() < 2 || state.declared().cutoff < called {
             return false;
@@ -31,8 +31,8 @@ impl MeetingScheduler {
             is_at_work && replica.has_recovered() && !replica.is_repairing() && replica.met <= replica.missed
         };
         let has_waited = |interval| self.called.is_none_or(|(_, time)| now >= time + interval);
-        let has_news = state.declared().cutoff > state.meetings().newest_cutoff();
-        (has_news && has_waited(MEETING_INTERVAL))
+        let has_news = state.declared().cutoff > state.consistency_checks().newest_cutoff();
+        (has_news && has_waited(CONSISTENCY_CHECK_INTERVAL))
             || (has_waited(HURRIED_INTERVAL) && state.replicas().iter().enumerate().any(is_waiting))
     }
 
@@ -40,13 +40,13 @@ impl MeetingScheduler {
         self.called = Some((position, now));
     }
 
-    /// The records for the replicas that have been late for a meeting, or are known to have stopped.
+    /// The records for the replicas that have been late for a consistency check, or are known to have stopped.
     pub(crate) fn absences(&mut self, state: &ControlState, has_stopped: &[bool], now: Duration) -> Vec<ControlRecord> {
         if let Some((cutoff, _)) = self.open.take_if(|(_, since)| now >= *since + LATENESS_MAX) {
             self.closed = cutoff;
         }
         // A shadow with cheaper programs may always be first, and must not make the serving replicas late.
-        let newest = state.meetings().newest_served_cutoff();
+        let newest = state.consistency_checks().newest_served_cutoff();
         if self.open.is_none() && newest > self.closed {
             self.open = Some((newest, now));
         }
@@ -77,10 +77,10 @@ mod tests {
 
     const TICK: Duration = Duration::from_millis(100);
 
-    /// Two replicas. Each reaches a meeting as soon as it is called, unless it is late.
+    /// Two replicas. Each reaches a consistency check as soon as it is called, unless it is late.
     #[derive(Default)]
     struct Scene {
-        meetings: MeetingScheduler,
+        consistency_checks: ConsistencyCheckScheduler,
         state: ControlState,
         now: Duration,
         log_end: Position,
@@ -104,7 +104,7 @@ mod tests {
             scene
         }
 
-        /// Returns how many meetings were called.
+        /// Returns how many consistency checks were called.
         fn run(&mut self, seconds: u32, has_writes: bool) -> usize {
             (0..seconds * 10).filter(|_| self.tick(has_writes)).count()
         }
@@ -112,10 +112,10 @@ mod tests {
         fn tick(&mut self, has_writes: bool) -> bool {
             self.now += TICK;
             self.log_end += u64::from(has_writes);
-            let is_due = self.meetings.is_meeting_due(&self.state, &self.has_stopped, self.now);
+            let is_due = self.consistency_checks.is_consistency_check_due(&self.state, &self.has_stopped, self.now);
             if is_due {
                 self.log_end += 1;
-                self.meetings.note_call(self.log_end, self.now);
+                self.consistency_checks.note_call(self.log_end, self.now);
                 for replica in (0..2).filter(|&replica| !self.is_late[replica] && !self.has_stopped[replica]) {
                     let arrival = Arrival { replica, epoch: replica as u64 + 1, superstep: 0, digest: 0 };
                     self.state.apply(0, ControlRecord::Met { cutoff: self.log_end, arrival });
@@ -123,7 +123,7 @@ mod tests {
             }
             let declared = Declaration { cutoff: self.log_end, ..Declaration::default() };
             self.state = std::mem::take(&mut self.state).assuming_declared(declared);
-            for record in self.meetings.absences(&self.state, &self.has_stopped, self.now) {
+            for record in self.consistency_checks.absences(&self.state, &self.has_stopped, self.now) {
                 self.state.apply(0, record);
             }
             is_due
@@ -135,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn meetings_follow_the_stream_and_stop_with_it_even_if_a_replica_is_down() {
+    fn consistency_checks_follow_the_stream_and_stop_with_it_even_if_a_replica_is_down() {
         let mut scene = Scene::new();
         assert_eq!((scene.run(60, false), scene.in_step()), (1, [true, true]));
         assert_eq!(scene.run(60, true), 12);

@@ -1,10 +1,10 @@
-//! How many calls were made when, which tells how many a leap of stream time would end.
+//! How many calls were made when, which tells how many a jump of stream time would end.
 
 use std::ops::RangeBounds;
 
 use tidewater_graph::Checked;
 use tidewater_model::Time;
-use tidewater_model::leap::SLICES_PER_WINDOW;
+use tidewater_model::time_jump::SLICES_PER_WINDOW;
 
 /// As many as the rule reads: those of the window, and of four fifths of the one before.
 pub(super) const RING_SLICES: usize = 128;
