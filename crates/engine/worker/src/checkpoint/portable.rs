@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_compute::Shape;
-use tidewater_host::Lanes;
+use tidewater_host::{LANES_MAX, Lanes};
 use tidewater_lanes::Clock;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Activity, Change, Edge, Mark, MarkNote, Time, VertexId, Window};
@@ -75,7 +75,8 @@ pub fn contents(
     let window = window.map(Window::new);
     let sequencer = objects.get(&checkpoint.sequencer_name()).ok_or(FormatError::Malformed(OBJECT.name))?;
     let now = read_sequencer(checkpoint, sequencer)?.stream_time();
-    let (shape, clock) = (Shape { lanes: Lanes::in_turn(1), window }, Clock { window, now });
+    // A lane's size is limited, and a worker may have filled any number of them.
+    let (shape, clock) = (Shape { lanes: Lanes::in_turn(LANES_MAX), window }, Clock { window, now });
     let read = |barrier, kind| {
         let name = name(barrier, kind);
         Compressed::of(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
