@@ -57,6 +57,8 @@ The number that a whole crew rings hovers about the level of a suspect. In a cre
 | **A bridge has two warm suspects, who are half of its contacts** | 71 | 656 | 573 | No change |
 | The same, counting any suspects towards the half | 78 | 698 | 587 | No change |
 
+All figures of this section are of the old trees, and of a first form of the rule, in which a bridge could also offer its own number as a label.
+
 Bridges are version 5 of a model. They change no score, and take no room: a bridge keeps the label that it passes on where a suspect keeps its own.
 
 **A flag can still take a ring off the list.** We flagged up to three members of each ring in 96 networks, one at a time. That dissolved 12 of 1,098 without bridges and 13 of 1,170 with them, so the sampled networks did not have the case that bridges mend.
