@@ -27,9 +27,12 @@ Two workers of four threads on eight cores, with 2.3M subscribers and 17M edges 
 | The base | 8.8, 9.1, 6.4, 6.3, 6.3, 6.6 | 2.4, 2.5, 2.2, 2.5, 2.4, 2.7 |
 | All of the loading | 10.9, 7.9, 8.3 | 4.5, 4.2, 4.5 |
 
+**Release builds gained much less.** In three more runs of each, the base took 4.6 to 5.8 s before and 2.4 to 4.7 after, and in two stand-ins 5.3 and 5.7 against 4.1 and 4.5. The machine was so busy that the check which follows, and which has not changed, took from 0.4 to 1.3 s. What held the threads back was not found, and no large share has been timed.
+
 ## The computing
 
 A profile of a stand-in showed one thread at work for 3.5 s of the 9.5 that it computed. The first round chose its threads by how many vertices updates had touched. After an import that is all of them, but in a refill or a recovery it is few or none. It now goes by the slice.
+In two refills with each release build, the computing took 11.2 and 11.7 s before, and 5.7 and 4.4 after. Those builds differ by other commits too.
 
 ## What is left
 
