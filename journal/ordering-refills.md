@@ -53,8 +53,8 @@ These were checked in scenes on a made-up clock, and not yet at that size.
 |---|---|
 | A stand-in came from the other replica's zone, whose loss then stopped both | A refill never takes one from there. A new epoch does only if fewer than half of its workers, or too few for the graph, are to be had elsewhere. Such stand-ins lower a replica's merit, so it leaves when its own workers return |
 | A frozen worker was back 108 s before its stand-in was ready | It [goes on](#calling-a-worker-back) |
-| A recovery began again for a loss, with three workers of four | With nobody serving it waited a tenth of the reload, 38 s. It now waits as long as the three would be slower, 98 s. No spare was free in that run |
-| In a scene, a recovery whose workers had given up still waited 28 to 75 s for the silent one, beside a spare | It begins at once |
+| A recovery began again for a loss, with three workers of four | With nobody serving it waited a tenth of the reload, 38 s. It now waits as long as the three would be slower, 98 s. By its layout, no spare was free in that run |
+| In a scene, a recovery whose workers had given up still waited for the silent one beside a spare, by the rule for 28 to 75 s | It begins at once |
 
 In the whole drill a recovery of 212 s began again for a link that was down for 60 s, since peers gave a silent worker up after 12. They and the coordinator now wait half as long as the recovery has taken, and then it goes on where it was.
 A recovery still begins again for a worker that has lost its memory. Keeping the survivors' loaded shares would gain no time, since the stand-in must load its own, and all compute side by side.
