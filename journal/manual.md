@@ -45,3 +45,9 @@ Older entries use the words on the left.
 The code was renamed by a script, in one commit. Two words are only half gone. Inside the log, a *seat* is still a voter's fixed place, which is not the same as the process that holds it. And the type `Term` kept its name, since a script could not tell it from Raft's term and the coordinators'.
 
 "Pin", a source's "hand-over", and "leap" in names that users or stored data have all stay. "Anchor" stays, because it is a folder in the store, and what it names is no longer a commit index.
+
+## A newcomer's trial
+
+A model that had read only the manual loaded a file of its own, screened a call, got a rule's alerts at a webhook, and deployed five coordinators with TLS on one machine. It finished all four.
+Several things misled it, and each page now says what was missing: the rehearsal had no window or region, withheld callers are always bad rows, a file in Unix seconds counts as another zone, `--answered` reads no words, superstep numbers jump, and `curl` takes one gateway.
+Three messages are still poor. `init` words its advice badly for `--settings-dir .`, the error for `999` suggests `--region none`, and `--dry-run` says that bad rows are left out where they would stop the import.
