@@ -3,7 +3,7 @@
 A tester (a model) that wrote none of the product recorded clients while nodes failed under load, and judged the record against each promise.
 The numbers are those of [the verdicts](verdicts.md) and [the audit of the log](audit-of-the-log.md). Ten are new, and are listed at the end. The audit is not in this repository, and shares no code with it.
 
-**No run lost an acknowledged update, or gave a wrong score.** It found [four faults](#what-it-found). One was a wrong list of rules, and one is a stall that is still open. Of 259 promises, [94 were not checked](#not-checked).
+**No run lost an acknowledged update, or gave a wrong score.** It found [five faults](#what-it-found). Three are mended. A stall is still open, and so is an alert that can be missed just after a gap. Of 259 promises, [94 were not checked](#not-checked).
 
 ## How it checks
 
@@ -38,6 +38,23 @@ This was a release build of `2ab75584`, on a busy machine. Each seed had about t
 
 Seed 4 was started twice, since the audit at first could not make its bucket. No fault had been caused by then.
 
+## After the last fixes
+
+This was a release build of `a71895bc`, with all eight seeds at once on 32 cores. It was run once. The seeds now also undo 12 files, forget 1,329 numbers, wake workers during refills, and replace a coordinator.
+
+| Seed | Replicas × workers | Voters | Window | Store | Faults | Updates | Answers compared | Outcome |
+|---|---|--:|--:|---|--:|--:|--:|---|
+| 1 | 2 × 3 | 5 | None | Folder | 26 | 135,319 | 50,494 | Held |
+| 2 | 1 × 3 | 5 | 30 s | Folder | 22 | 134,222 | 60,055 | Held |
+| 3 | 2 × 3 | 5 | 30 s | Folder | 22 | 146,527 | 56,265 | Held |
+| 4 | 1 × 3 | 5 | None | S3 | 22 | 92,893 | 50,814 | Broke 256 |
+| 5 | 2 × 4 | 5 | 3000 s | Folder | 13 | 135,837 | 48,836 | Held |
+| 6 | 1 × 6 | 5 | 30 s | Folder | 31 | 104,429 | 58,224 | Held |
+| 7 | 2 × 4 | 3 | 30 s | S3 | 29 | 109,434 | 47,854 | Held |
+| 8 | 1 × 3 | 5 | 3000 s | Folder | 20 | 119,100 | 65,186 | Held |
+
+No seed happened to meet the stall, which is not mended. Writes paused for 0.13 to 0.28 s in the four timed losses and stops of the log's leader.
+
 ## What it found
 
 | Promises | Fault | Now |
@@ -46,6 +63,7 @@ Seed 4 was started twice, since the audit at first could not make its bucket. No
 | 255 | After every voter had gone back to an old disk, a restarted gateway listed the old rules with a 200. Stored ones were missing, and dropped ones were back | Mended |
 | 257 | An undo during the import of that file exited 0, but the importer put every row back, and reported twice as many | Mended |
 | 29, 35, 237 | A coordinator that leads the logs and is cut off from the workers alone keeps its lead, and no follower relays. Supersteps stood still for all 160 s of such a cut, while writes were taken. A set scene shows it on `2ab75584` too, where restarting that coordinator ends the stall | **Open** |
+| 256 | A number began to match a stored rule within a gap, and still did for several supersteps after it. It had ceased to when the feed caught up, 0.2 s later, and so got no alert for that match. The manual had said that only a match solely within a gap is missed, and now says this too | **Open** |
 
 ## The promises, by group
 
@@ -63,7 +81,7 @@ Seed 4 was started twice, since the audit at first could not make its bucket. No
 | The window | 41, 254 | Windows of 30 s with late calls, and of 3,000 s that refuse them | Held |
 | Imports | 44, 45, 253, 257 | Each row is an edge of its own. Files are killed, grown, edited, undone and replaced | Held, but for the third fault |
 | Forgetting | 259 | [See below](#the-newest-parts) | Held |
-| Feeds, rules and alerts | 46 to 50, 105, 122, 125, 194, 255, 256 | Both topics and the webhook against the recomputed crossings | Held, but for the second fault |
+| Feeds, rules and alerts | 46 to 50, 105, 122, 125, 194, 255, 256 | Both topics and the webhook against the recomputed crossings | Held, but for the second and the fifth fault |
 | Backups and the past | 51, 77, 78, 106, 107, 128 to 130, 176 | A backup taken during faults is restored, and compared again after all is sent anew | Held |
 | Access and errors | 58, 59, 61 to 64, 88, 225 | An intruder's requests, the audit files, and the nodes' output | Held, but for the 409 in 64 |
 | Programs and models | 66, 71, 182, 184 | Switching off, a shadow, and changes of model, with losses meanwhile | Held, but for the first fault |
