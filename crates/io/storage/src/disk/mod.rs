@@ -85,7 +85,11 @@ impl FolderDisk {
             let _locked = folder;
             work(&path).map_err(|error| DiskError(format!("{}: {error}", path.display())))
         });
-        working.await.map_err(|error| DiskError(error.to_string()))?
+        match working.await {
+            // Work is cancelled only when the node is shutting down, which is no fault of the disk's.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            outcome => outcome.map_err(|error| DiskError(error.to_string()))?,
+        }
     }
 }
 

@@ -112,7 +112,10 @@ impl Monitor {
     }
 }
 
-/// The last line of a node's output that says something.
+/// Other threads may log a few lines between a node's error and its exit.
+const STRAGGLERS_MAX: usize = 3;
+
+/// The error with which a node's output ends, or else its last line that says something.
 fn last_words(output: &Path, status: ExitStatus) -> String {
     let read_tail = || {
         let mut file = File::open(output)?;
@@ -122,8 +125,30 @@ fn last_words(output: &Path, status: ExitStatus) -> String {
     };
     let tail = read_tail().unwrap_or_default();
     let tail = String::from_utf8_lossy(&tail);
+    reason_in(&tail).map_or_else(|| status.to_string(), Into::into)
+}
+
+fn reason_in(tail: &str) -> Option<&str> {
     // Stack traces are indented, and a panic ends with a note on how to get one.
-    let last =
-        tail.lines().rfind(|line| !line.is_empty() && !line.starts_with([' ', '\t']) && !line.starts_with("note:"));
-    last.map_or_else(|| status.to_string(), |line| line.trim_start_matches("error: ").into())
+    let says_something = |line: &&str| !line.is_empty() && !line.starts_with([' ', '\t']) && !line.starts_with("note:");
+    let mut lines = tail.lines().rev().filter(says_something);
+    let error = lines.clone().take(1 + STRAGGLERS_MAX).find_map(|line| line.strip_prefix("error: "));
+    error.or_else(|| lines.next())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::reason_in;
+
+    #[test]
+    fn a_line_that_another_thread_logs_while_a_node_ends_does_not_hide_its_error() {
+        let output = "INFO leading\nerror: the log is blank\nERROR task 123 was cancelled\n";
+        assert_eq!(reason_in(output), Some("the log is blank"));
+    }
+
+    #[test]
+    fn the_error_of_an_earlier_start_is_not_blamed() {
+        let output = "error: old\nINFO a\nINFO b\nINFO c\npanicked\n  frame\nnote: backtrace\n";
+        assert_eq!(reason_in(output), Some("panicked"));
+    }
 }
