@@ -517,3 +517,20 @@ async fn a_feed_waits_while_its_program_is_switched_off_and_then_catches_up() {
     let alert = std::iter::repeat_with(|| hook.next()).find(|record| record["type"] != "gap").unwrap();
     assert_eq!(json!([alert["id"], alert["alert_state"]]), json!([2, "open"]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_is_repeated_leaves_the_rules_as_they_have_become() {
+    let old = start(&["--workers", "1"]).await;
+    for name in ["dropped", "replaced"] {
+        run(&old, &["rule", "create", name, "--when", "score > 500"]).unwrap();
+    }
+    run(&old, &["backup", "--out", "backup"]).unwrap();
+    let mut new = start_restored(&old, "backup", &["--workers", "1"]).await;
+    run(&new, &["rule", "drop", "dropped"]).unwrap();
+    run(&new, &["rule", "create", "replaced", "--when", "score > 900", "--replace"]).unwrap();
+    let ordered = new.client().rules().await.unwrap();
+
+    assert!(new.supervisor().stop().success());
+    new.resume(&["--workers", "1", "--restore", old.dir().join("backup").to_str().unwrap()]);
+    assert_eq!(new.client().rules().await.unwrap(), ordered);
+}

@@ -112,12 +112,24 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
     }
     if !control.read(has_loaded) {
         copy(backup, &restoration, store).await.context("the restore stopped part way; run it again")?;
+        copy_past(backup, past).await.context("the restore stopped part way; run it again")?;
     }
     let log = &control.host().updates;
     if matches!(first_appended(&**log, manifest.cutoff).await, Ok(None) | Err(LogError::Unavailable(_))) {
         log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
     }
-    copy_past(backup, past).await.context("the restore stopped part way; run it again")?;
+    // From its completion on the control log is the new cluster's own, whose operators may have changed all of this.
+    if !control.read(|state| state.restoration().is_some_and(|it| it.is_complete)) {
+        restore_control(control, backup, cluster).await?;
+    }
+    restoration.is_complete = true;
+    ensure!(control.restore(&restoration).await?, overtaken);
+    Ok(cluster)
+}
+
+/// Logs what the backup has of the old control log, such as the window's end and the rules.
+async fn restore_control(control: &Control, backup: &Backup, cluster: ClusterId) -> Result<()> {
+    let store = &*control.host().store;
     if let Some(note) = backup.get_if_listed(TIME).await? {
         control.restore_time_note(TimeNote::decode(&note)?).await?;
     }
@@ -145,9 +157,7 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
             .await
             .context("the restore stopped part way; run it again")?;
     }
-    restoration.is_complete = true;
-    ensure!(control.restore(&restoration).await?, overtaken);
-    Ok(cluster)
+    Ok(())
 }
 
 /// Has logs that are being rebuilt go on with the old ones' programs, settings and orders.
