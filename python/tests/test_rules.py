@@ -3,12 +3,15 @@
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
+from typing import Any
 
 import pytest
+import urllib3
 from conftest import BINARY, PATIENCE, Cluster
 
 import tidewater
-from tidewater import Alerts, Flag, Insert, Rule
+from tidewater import Alerts, Client, Flag, Insert, Rule
 
 
 def test_a_rule_on_two_programs_is_stored_tried_replaced_and_dropped(start: Callable[..., Cluster]) -> None:
@@ -41,3 +44,28 @@ def test_a_rule_goes_on_while_an_earlier_program_that_lacks_its_columns_is_off(s
     assert client.rules.list() == [Rule("wide", "degree >= 2")]
     with pytest.raises(tidewater.Refused, match="409"):
         client.query("SELECT score FROM subscribers")
+
+
+@pytest.mark.parametrize("meanwhile", ["high", "other"])
+@pytest.mark.parametrize("wanted", ["score >= 700", None])
+def test_a_change_that_is_delayed_on_its_way_undoes_no_later_one(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, wanted: str | None, meanwhile: str
+) -> None:
+    client, send = Client(cluster.urls[0], patience=PATIENCE), urllib3.PoolManager.request
+    client.rules.create("high", "score >= 800")
+
+    def delay(pool: urllib3.PoolManager, method: str, url: str, **options: Any) -> urllib3.BaseHTTPResponse:
+        if method == "POST":
+            monkeypatch.undo()
+            cluster.client().rules.create(meanwhile, "score >= 600", replace=True)
+        return send(pool, method, url, **options)
+
+    monkeypatch.setattr(urllib3.PoolManager, "request", delay)
+    is_overtaken = meanwhile == "high"
+    with pytest.raises(tidewater.Refused, match="changed the rule high") if is_overtaken else nullcontext():
+        if wanted:
+            client.rules.create("high", wanted, replace=True)
+        else:
+            client.rules.drop("high")
+    stored = {rule.name: rule.when for rule in client.rules.list()}
+    assert stored.get("high") == ("score >= 600" if is_overtaken else wanted)

@@ -66,6 +66,13 @@ class Gateways:
         other._headers = {name: value for name, value in self._headers.items() if name != CLUSTER_HEADER}
         return other
 
+    def at_orders_revision(self, revision: int | None) -> "Gateways":
+        """The same gateways and connections, for an order that is refused with 412 at any other revision."""
+        other = copy.copy(self)
+        if revision is not None:
+            other._headers = {**self._headers, "Tidewater-Orders-Revision": str(revision)}
+        return other
+
     def at_one(self, choose: Callable[[], _T], work: Callable[["Gateways", _T], _R]) -> _R:
         """Does work that needs one gateway throughout, as a pin does, at the one that has just answered `choose`.
 

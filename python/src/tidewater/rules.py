@@ -7,6 +7,9 @@ import msgspec
 
 from ._gateways import Gateways
 from .answers import Rows
+from .errors import Refused
+
+_Conditions = tuple[str, str | None]
 
 
 class Rule(msgspec.Struct, frozen=True):
@@ -30,10 +33,17 @@ class Rule(msgspec.Struct, frozen=True):
 
 class _Listing(msgspec.Struct):
     rules: list[Rule]
+    orders_revision: int | None = None
+
+    def conditions_of(self, name: str) -> _Conditions | None:
+        return next(((rule.when, rule.until) for rule in self.rules if rule.name == name), None)
 
 
 class Rules:
-    """A client's `rules`. Storing or dropping one needs an analyst's token."""
+    """A client's `rules`. Storing or dropping one needs an analyst's token.
+
+    A change is `Refused` with 412 if somebody else changes that rule while it is on its way.
+    """
 
     def __init__(self, gateways: Gateways, query: Callable[[str], Rows]) -> None:
         self._gateways = gateways
@@ -42,11 +52,12 @@ class Rules:
     def create(self, name: str, when: str, *, until: str | None = None, replace: bool = False) -> Rule:
         """Stores a rule. Another of that name is `Refused` with 409, unless this one may `replace` it."""
         body = msgspec.json.encode({"name": name, "when": when, "until": until, "replace": replace})
-        return msgspec.json.decode(self._gateways.request("/v1/rules/create", {}, body).data, type=Rule)
+        answer = self._change("/v1/rules/create", body, name, (when, until), self._listing())
+        return msgspec.json.decode(answer, type=Rule)
 
     def list(self) -> builtins.list[Rule]:
         """Every stored rule, by name."""
-        return msgspec.json.decode(self._gateways.request("/v1/rules", {}).data, type=_Listing).rules
+        return self._listing().rules
 
     def get(self, name: str) -> Rule:
         """One of them, or else it raises `KeyError`."""
@@ -58,5 +69,25 @@ class Rules:
 
     def drop(self, name: str) -> None:
         """Drops a rule, and so stops its feeds. It raises `KeyError` if there is none."""
-        self.get(name)
-        self._gateways.request("/v1/rules/drop", {}, msgspec.json.encode({"name": name}))
+        listing = self._listing()
+        if listing.conditions_of(name) is None:
+            raise KeyError(name)
+        self._change("/v1/rules/drop", msgspec.json.encode({"name": name}), name, None, listing)
+
+    def _listing(self) -> _Listing:
+        return msgspec.json.decode(self._gateways.request("/v1/rules", {}).data, type=_Listing)
+
+    def _change(self, path: str, body: bytes, name: str, wanted: _Conditions | None, listing: _Listing) -> bytes:
+        """An abandoned attempt may be carried out much later, so each holds only if no order has come since `listing`.
+
+        It is made again unless that order has changed this rule to something else than is `wanted`.
+        """
+        seen = listing.conditions_of(name)
+        while listing.conditions_of(name) in (seen, wanted):
+            try:
+                return self._gateways.at_orders_revision(listing.orders_revision).request(path, {}, body).data
+            except Refused as refusal:
+                if refusal.status != 412:
+                    raise
+            listing = self._listing()
+        raise Refused(412, f"somebody else has changed the rule {name} meanwhile; look at it again")

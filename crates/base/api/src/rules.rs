@@ -45,6 +45,9 @@ pub struct Rule {
 pub struct Rules {
     /// By name.
     pub rules: Vec<Rule>,
+    /// A change that brings this in the header `Tidewater-Orders-Revision` gets 412 if any order has come since.
+    #[serde(default)]
+    pub orders_revision: Option<u64>,
 }
 
 /// A rule to store.

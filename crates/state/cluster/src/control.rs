@@ -263,21 +263,29 @@ impl Control {
         }
     }
 
-    /// Stores a rule or drops it, unless that is done already or `judge` refuses. It judges the very rules that it changes.
+    /// Stores a rule or drops it, unless `judge` refuses the change. It judges the very rules that it changes.
+    ///
+    /// An order that changes nothing is logged too, since that voids the record of an earlier one which is still on its way.
     pub async fn set_rule<E>(
         &self,
         name: &str,
         rule: Option<StoredRule>,
         judge: impl Fn(&StoredRules) -> Result<(), E>,
     ) -> Result<Result<(), E>, ControlError> {
-        let due = |state: &ControlState| match state.rules().get(name) == rule.as_ref() {
-            true => Ok(None),
-            false => judge(state.rules()).map(|()| Some(state.setting_rule(name, rule.clone()))),
+        let is_done = |state: &ControlState| state.rules().get(name) == rule.as_ref();
+        let due = |state: &ControlState| {
+            if !is_done(state) {
+                judge(state.rules())?;
+            }
+            Ok(state.setting_rule(name, rule.clone()))
         };
         loop {
             match self.read(due) {
-                Ok(Some(record)) => self.propose_order(&record).await?,
-                outcome => return Ok(outcome.map(drop)),
+                Ok(record) => self.propose_order(&record).await?,
+                Err(refusal) => return Ok(Err(refusal)),
+            }
+            if self.read(is_done) {
+                return Ok(Ok(()));
             }
         }
     }

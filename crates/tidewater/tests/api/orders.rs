@@ -4,8 +4,10 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use serde_json::json;
+use tidewater_client::Conditions;
 use tidewater_harness::Process;
 
+use super::gate::Gate;
 use super::*;
 
 #[tokio::test]
@@ -147,5 +149,37 @@ async fn a_pause_of_a_retiring_worker_does_not_end_the_wait_for_its_pins() {
         assert!(command.ended().is_none(), "{}", command.output());
         pin.release().await;
         assert!(command.wait().success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_a_rule_that_is_delayed_on_its_way_undoes_no_later_one() {
+    let cluster = start(&["--workers=1"]).await;
+    let (gate, colleague) = (Gate::to(&cluster), cluster.client());
+    let delayed = Client::new([&gate.url]).unwrap().with_patience(PATIENCE);
+    let from = |score: u32| Conditions { when: format!("score >= {score}"), until: None };
+    for (wanted, meanwhile) in [(Some(700), "high"), (None, "high"), (Some(700), "other"), (None, "other")] {
+        colleague.create_rule("high", from(800), true).await.unwrap();
+        gate.hold("POST /v1/rules/");
+        let late = async {
+            match wanted {
+                Some(score) => delayed.create_rule("high", from(score), true).await.map(drop),
+                None => delayed.drop_rule("high").await,
+            }
+        };
+        let later = async {
+            gate.await_request().await;
+            colleague.create_rule(meanwhile, from(600), true).await.unwrap();
+            gate.open();
+        };
+        let (outcome, ()) = tokio::join!(late, later);
+        let stored = colleague.rules().await.unwrap().into_iter().find(|it| it.name == "high").map(|it| it.conditions);
+        if meanwhile == "high" {
+            assert_eq!(stored, Some(from(600)));
+            assert!(outcome.unwrap_err().to_string().contains("somebody else has changed the rule high"));
+        } else {
+            outcome.unwrap();
+            assert_eq!(stored, wanted.map(from));
+        }
     }
 }

@@ -48,12 +48,13 @@ pub async fn list(
     account.scans.admit(FEED_COST).await;
     let control = cluster.own_control().await?;
     let (catalog, mut rules) = (newest_catalog(&cluster, control).await?, Vec::new());
-    for (name, StoredRule { when, until }) in control.read(|state| state.rules().clone()) {
+    let (stored, revision) = control.read(|state| (state.rules().clone(), state.orders_revision()));
+    for (name, StoredRule { when, until }) in stored {
         let conditions = Conditions { when, until };
         let fault = plan_rule(&conditions.opening(), &catalog).await.err().map(|fault| fault.to_string());
         rules.push(Rule { name, conditions, fault });
     }
-    Ok(Json(Rules { rules }))
+    Ok(Json(Rules { rules, orders_revision: Some(revision) }))
 }
 
 /// Store a rule

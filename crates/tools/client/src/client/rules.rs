@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::{Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standings, Wanted};
 use tidewater_model::VertexId;
@@ -14,25 +15,55 @@ use crate::session::ANSWER_LIMIT;
 impl Client {
     /// Every stored rule, by name.
     pub async fn rules(&self) -> Result<Vec<Rule>, Error> {
+        Ok(self.listing_of_rules().await?.rules)
+    }
+
+    async fn listing_of_rules(&self) -> Result<Rules, Error> {
         let listing = self.session.persist(ANSWER_LIMIT, |gateway| async move {
             gateway.fetch::<Rules>(gateway.request(Method::GET, "/v1/rules")).await
         });
-        Ok(listing.await?.rules)
+        listing.await
     }
 
     /// Stores a rule. Another of that name is refused with 409, unless this one may `replace` it.
     pub async fn create_rule(&self, name: &str, conditions: Conditions, replace: bool) -> Result<Rule, Error> {
-        let Conditions { when, until } = conditions;
+        let Conditions { when, until } = conditions.clone();
         let creation = RuleCreation { name: name.into(), when, until, replace };
-        self.session.post_json("/v1/rules/create", &creation, ANSWER_LIMIT).await
+        self.change_rule("/v1/rules/create", &creation, name, Some(conditions)).await
     }
 
     /// Drops a rule, if there is one of that name.
     pub async fn drop_rule(&self, name: &str) -> Result<(), Error> {
-        self.session
-            .post_json("/v1/rules/drop", &RuleName { name: name.into() }, ANSWER_LIMIT)
-            .await
-            .map(|_: RuleName| ())
+        self.change_rule("/v1/rules/drop", &RuleName { name: name.into() }, name, None).await.map(|_: RuleName| ())
+    }
+
+    /// An attempt that was given up may be carried out much later, so each holds only if no order has come since the
+    /// rules were read. It is made again unless that order has changed this rule to something else than is `wanted`.
+    async fn change_rule<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        order: &impl Serialize,
+        name: &str,
+        wanted: Option<Conditions>,
+    ) -> Result<T, Error> {
+        let read = async || {
+            let Rules { rules, orders_revision } = self.listing_of_rules().await?;
+            Ok::<_, Error>((rules.into_iter().find(|it| it.name == name).map(|it| it.conditions), orders_revision))
+        };
+        let (seen, mut revision) = read().await?;
+        loop {
+            let session = revision.map_or_else(|| self.session.clone(), |it| self.session.at_orders_revision(it));
+            let mut problem = match session.post_json(path, order, ANSWER_LIMIT).await {
+                Err(Error::Refused(problem)) if problem.status == 412 => problem,
+                outcome => return outcome,
+            };
+            let found;
+            (found, revision) = read().await?;
+            if found != seen && found != wanted {
+                problem.detail = format!("somebody else has changed the rule {name} meanwhile; look at it again");
+                return Err(Error::Refused(problem));
+            }
+        }
     }
 
     /// How up to [`CHECKED_IDS_MAX`](tidewater_api::CHECKED_IDS_MAX) numbers stand by a rule. `P` has the fields of its alerts.
