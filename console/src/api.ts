@@ -83,6 +83,7 @@ async function send(
   body?: object,
   signal = AbortSignal.timeout(ANSWER_LIMIT_MS),
   method = body ? "POST" : "GET",
+  conditions: Record<string, string> = {},
 ) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const search = new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]));
@@ -94,6 +95,7 @@ async function send(
       ...(token && { authorization: `Bearer ${token}` }),
       ...(expected && { "tidewater-cluster": expected }),
       ...(body && { "content-type": "application/json" }),
+      ...conditions,
     },
     body: stringify(body),
     cache: "no-store",
@@ -122,9 +124,9 @@ export async function get<T>(path: string, query: Query = {}): Promise<T> {
   return decode(await (await send(path, query)).text());
 }
 
-/** Orders something that is no part of a superstep. */
-export async function post(path: string, body: object) {
-  await send(path, {}, body);
+/** Orders something that is no part of a superstep. It is refused with 412 if any order has come since `revision`. */
+export async function order(path: string, body: object, revision: number) {
+  await send(path, {}, body, undefined, "POST", { "tidewater-orders-revision": String(revision) });
 }
 
 /** A floor of 0 would let a gateway that is cut off answer from before what others have shown. */

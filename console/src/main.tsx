@@ -12,6 +12,7 @@ import { OutcomesElsewhere, OutcomesUnnamed } from "./investigate/marks";
 import { Investigate } from "./investigate/page";
 import { type Live, useFailure, useLive } from "./live";
 import { Superstep } from "./parts";
+import { keepDoubleClicksOnOneButton } from "./presses";
 import { setRegion } from "./region";
 import { ReviewPage } from "./review/page";
 import { go, linkTo, type Route, route } from "./route";
@@ -75,13 +76,6 @@ function Pages() {
         <HealthBadge status={status} isWell={warnings.length === 0} />
         <SignedIn />
       </header>
-      {warnings.length > 0 && (
-        <div role="alert">
-          {warnings.map(({ text, isGrave }) => (
-            <p class={isGrave ? "notice grave" : "notice"}>{text}</p>
-          ))}
-        </div>
-      )}
       <div class={status.error ? "pages outdated" : "pages"}>
         {investigation.current && <Investigate at={investigation.current} isHidden={!isInvestigating} />}
         {at.kind === "review" && <ReviewPage />}
@@ -91,6 +85,14 @@ function Pages() {
         {at.kind === "cases" && <CasesPage id={at.id} />}
         {isCluster && <Cluster status={status} />}
       </div>
+      {/* Above the pages these would push every row under the pointer aside as they came and went. */}
+      {warnings.length > 0 && (
+        <div role="alert">
+          {warnings.map(({ text, isGrave }) => (
+            <p class={isGrave ? "notice grave" : "notice"}>{text}</p>
+          ))}
+        </div>
+      )}
       <OutcomesElsewhere />
     </>
   );
@@ -209,4 +211,5 @@ function SignIn({ isRefused }: { isRefused: boolean }) {
   );
 }
 
+keepDoubleClicksOnOneButton();
 render(<Console />, document.body);

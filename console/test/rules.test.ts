@@ -45,3 +45,38 @@ test("a rule is tried, stored, followed and dropped, and never takes a colleague
   await shows(card(page, "Rules"), "No rule has been stored");
   assert.deepEqual(mishaps, []);
 });
+
+test("a rule is changed or dropped only as it was seen, and never by a double-click", async (context) => {
+  const [cluster, browser] = await Promise.all([Cluster.start(["--workers", "1"], "suspicion"), launch()]);
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.apply(["insert,1,2,1"]);
+  const colleague = (when: string) => cluster.order("rule", "create", "high", "--when", when, "--replace");
+  const stored = async () => JSON.parse(await cluster.request("rules")).rules[0]?.when;
+  colleague("score >= 800");
+  const page = await open(browser, cluster.url, "#/rules", cluster.tokens.analyst);
+  const [form, when] = [page.getByRole("form", { name: "Rule" }), page.getByRole("textbox", { name: "When" })];
+  await card(page, "Rules").getByRole("button", { name: "high" }).click();
+
+  await page.getByRole("button", { name: "Drop", exact: true }).dblclick();
+  await press(page, "Keep it");
+  assert.equal(await stored(), "score >= 800");
+
+  colleague("score >= 700");
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await page.goBack();
+  await shows(form, /somebody else has changed it to score >= 700/);
+  await when.fill("score >= 850");
+  assert.ok(await page.getByRole("button", { name: "Replace" }).isDisabled());
+  await press(page, "Go on from there");
+
+  // This time the colleague's change comes while the analyst's is on its way.
+  await page.route("**/v1/rules/create?*", (route) => (colleague("score >= 600"), route.continue()), { times: 1 });
+  await press(page, "Replace");
+  await shows(page.getByRole("alert"), "nothing was changed");
+  assert.equal(await stored(), "score >= 600");
+  await press(page, "Go on from there");
+  await press(page, "Replace");
+  await shows(form, "Stored");
+  assert.equal(await stored(), "score >= 850");
+  assert.deepEqual(mishaps, []);
+});

@@ -5,6 +5,7 @@ import { duration } from "../format";
 import { pause } from "../live";
 import type { Id, MarkDetails, Profile } from "../shapes";
 import { Signal } from "../signal";
+import { type Grounds, haveGone, standingsOf } from "./grounds";
 
 const RECHECK_MS = 1000;
 const SUCCESS_SHOWN_MS = 15_000;
@@ -16,13 +17,17 @@ export interface Choice {
   /** The state that the analyst saw. The cluster changes nothing if the subscriber is in another by then. */
   from: MarkState;
   to: MarkState;
+  /** If these are given, the number is read again first, and nothing is sent once they have gone. */
+  seen?: Grounds;
+  /** Whether a row tells its progress, so that only trouble needs a notice. */
+  isToldInRow?: boolean;
 }
 
 export interface Decision {
   id: Id;
   choice: Choice;
   reason: string;
-  /** `saved` is durable but not in the results yet. `doubtful` is durable too, and not seen to be in effect. */
+  /** `saved` is durable but not in the results yet. `doubtful` is not seen to be in effect, and not worth another try. */
   stage: "saving" | "saved" | "done" | "failed" | "doubtful";
   outcome: string;
   /** Kept for another try, so that the mark applies once even if the first try did arrive. */
@@ -62,6 +67,10 @@ export async function decide(id: Id, choice: Choice, reason: string, updateId?: 
   };
   const mayHaveArrived = updateId !== undefined;
   try {
+    if (choice.seen && haveGone(choice.seen, (await standingsOf([id])).get(id))) {
+      const fate = mayHaveArrived ? "Not sent again" : "Not saved";
+      return tell("doubtful", `${fate}: this number has lost calls or points since it was shown.`);
+    }
     updateId ??= await reserveUpdateId();
     await sendMark(updateId, `${OPS[choice.to]}_if_${choice.from}`, id, reason);
   } catch (error) {

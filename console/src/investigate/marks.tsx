@@ -1,6 +1,6 @@
 // Flagging a subscriber, clearing it, and taking either back. Each asks why, and the mark keeps the answer.
 
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { onlyReads, useIsReader } from "../bearer";
 import { Subscriber } from "../parts";
 import { useRemembered } from "../remembered";
@@ -16,6 +16,7 @@ import {
   isTrouble,
   type MarkState,
 } from "./decisions";
+import { type Grounds, haveGone } from "./grounds";
 
 /** The gateway's limit. */
 const REASON_BYTES_MAX = 500;
@@ -26,6 +27,8 @@ const toldOnCard = new Signal<Id | null>(null);
 interface Draft {
   choice: Choice;
   reason: string;
+  /** As the card showed them when the form was opened. */
+  seen?: Grounds;
 }
 
 function choicesFor(from: MarkState): Choice[] {
@@ -37,11 +40,20 @@ function choicesFor(from: MarkState): Choice[] {
   ];
 }
 
-export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHidden: boolean }) {
+interface Props {
+  id: Id;
+  state: MarkState;
+  /** A number without calls has none. */
+  grounds?: Grounds;
+  isHidden: boolean;
+}
+
+export function Marks({ id, state, grounds, isHidden }: Props) {
   const [draft, setDraft] = useRemembered<Draft | undefined>(`draft ${id}`, undefined);
   const own = useSignal(decisions).filter((decision) => decision.id === id);
   const isSaving = own.some(({ stage }) => stage === "saving");
   const isReader = useIsReader();
+  const isGroundless = !!draft?.seen && haveGone(draft.seen, grounds);
   const footer = useRef<HTMLElement>(null);
   useEffect(() => {
     toldOnCard.set(isHidden ? null : id);
@@ -61,13 +73,13 @@ export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHid
       {isReader ? (
         <span class="faint">{onlyReads("Flagging or clearing")}</span>
       ) : draft ? (
-        <Why draft={draft} edit={setDraft} confirm={() => confirm(draft)} cancel={close} />
+        <Why draft={draft} edit={setDraft} confirm={isGroundless ? undefined : () => confirm(draft)} cancel={close} />
       ) : (
         choicesFor(state).map((choice) => (
           <button
             class={choice.to === "flagged" ? "primary danger" : "plain"}
             disabled={isSaving}
-            onClick={() => setDraft({ choice, reason: "" })}
+            onClick={() => setDraft({ choice, reason: "", seen: grounds })}
           >
             {choice.name}
           </button>
@@ -76,6 +88,11 @@ export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHid
       <div role="status">
         {draft && draft.choice.from !== state && (
           <p class="notice">Since you opened this form, {describeChange(state)}. Confirming will not undo that.</p>
+        )}
+        {isGroundless && (
+          <p class="notice">
+            Since you opened this form, this number has lost calls or points. Cancel, and look again.
+          </p>
         )}
         {own.map((decision) => (
           <Outcome decision={decision} />
@@ -98,12 +115,21 @@ export function OutcomesUnnamed() {
 /** The outcomes for subscribers that the analyst has left. */
 export function OutcomesElsewhere() {
   const shown = useSignal(toldOnCard);
-  const others = useSignal(decisions).filter(({ id }) => id !== shown);
-  if (others.length === 0) return null;
+  const others = useSignal(decisions).filter((it) => it.id !== shown && (isTrouble(it) || !it.choice.isToldInRow));
+  // It keeps its room while it is pointed at, or else the page's buttons would come to be where Dismiss was.
+  const [heldHeight, hold] = useState<number>();
+  if (others.length === 0 && !heldHeight) return null;
   return (
-    <div class="outcomes" role={others.some(isTrouble) ? "alert" : "status"} aria-label="Your marks">
+    <div
+      class="outcomes"
+      role={others.some(isTrouble) ? "alert" : "status"}
+      aria-label="Your marks"
+      style={{ height: heldHeight && `${heldHeight}px` }}
+      onPointerEnter={({ currentTarget }) => hold(currentTarget.offsetHeight)}
+      onPointerLeave={() => hold(undefined)}
+    >
       {others.map((decision) => (
-        <Outcome decision={decision} isNamed />
+        <Outcome key={decision.id} decision={decision} isNamed />
       ))}
     </div>
   );
@@ -141,7 +167,7 @@ function Why({
 }: {
   draft: Draft;
   edit(draft: Draft): void;
-  confirm(): void;
+  confirm?(): void;
   cancel(): void;
 }) {
   const field = useRef<HTMLInputElement>(null);
@@ -153,7 +179,7 @@ function Why({
   }, [draft.reason]);
   const submit = (event: Event) => {
     event.preventDefault();
-    confirm();
+    confirm?.();
   };
   return (
     <form onSubmit={submit} onKeyDown={({ key }) => key === "Escape" && cancel()}>
@@ -166,7 +192,9 @@ function Why({
         value={draft.reason}
         onInput={(event) => edit({ ...draft, reason: event.currentTarget.value })}
       />
-      <button class={draft.choice.to === "flagged" ? "primary danger" : "primary"}>{draft.choice.name}</button>
+      <button class={draft.choice.to === "flagged" ? "primary danger" : "primary"} disabled={!confirm}>
+        {draft.choice.name}
+      </button>
       <button type="button" class="plain" onClick={cancel}>
         Cancel
       </button>

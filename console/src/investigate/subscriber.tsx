@@ -49,7 +49,7 @@ export function SubscriberView({ id, isHidden }: { id: Id; isHidden: boolean }) 
         {state && state !== "unmarked" && <MarkNote id={id} state={state} />}
         <Trouble live={live} />
         {parts && (isOfFraud(parts) ? <Parts {...parts} /> : <Reasons {...parts} />)}
-        {state && <Marks id={id} state={state} isHidden={isHidden} />}
+        {state && <Marks id={id} state={state} grounds={parts} isHidden={isHidden} />}
       </Card>
       {parts && <Details parts={parts} />}
       {marked && !parts && (

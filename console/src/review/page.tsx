@@ -1,63 +1,58 @@
-// The day's queue. It holds still while it is worked through, and each verdict is one press.
+// Working through the day's queue. Each verdict is one press, and applies only to the number as it was shown.
 
 import { useState } from "preact/hooks";
 import { read, subscriberPath } from "../api";
 import { onlyReads, useIsReader } from "../bearer";
 import { count, counted } from "../format";
-import { type Decision, decide, decisions } from "../investigate/decisions";
-import { useOnce } from "../live";
-import { Card, Empty, Pending, Score, Subscriber, Tabs, Written } from "../parts";
-import { useRemembered } from "../remembered";
+import { decide, decisions, isTrouble, stateOf } from "../investigate/decisions";
+import { haveGone } from "../investigate/grounds";
+import { useLive } from "../live";
+import { Card, Empty, Pending, Score, Subscriber, Tabs, Trouble, Written } from "../parts";
+import { useKeptInTab } from "../remembered";
 import { Scroll } from "../scroll";
-import type { Id, Reason, ReviewItem } from "../shapes";
-import { Signal, useSignal } from "../signal";
+import type { Id, Reason } from "../shapes";
+import { useSignal } from "../signal";
 import { useTitle } from "../title";
+import { type Row, useQueue } from "./queue";
 
 const PARTS = { top: "Top score", doubtful: "Doubtful", alert: "Other alert" };
 const VIEWS = ["All", "Mass callers"];
 
-type Verdict = "flagged" | "cleared";
-
-/** The verdicts of this visit that the results have shown. */
-const settled = new Signal(new Map<Id, Verdict>());
-
-async function give({ id, mass_caller }: ReviewItem, to: Verdict) {
+function give({ id, mass_caller, seen }: Row, to: "flagged" | "cleared") {
   const name = to === "flagged" ? "Flag as fraud" : "Clear as honest";
   const reason = to === "cleared" && mass_caller ? "Reviewed: a lawful mass caller" : "Reviewed";
-  await decide(id, { name, from: "unmarked", to }, reason);
-  const done = decisions.value.find((it) => it.id === id && it.stage === "done");
-  if (!done) return;
-  settled.set(new Map(settled.value).set(id, to));
-  // Its row tells the outcome, and hundreds of notices would hide the queue.
-  decisions.set(decisions.value.filter((it) => it !== done));
+  decide(id, { name, from: "unmarked", to, seen, isToldInRow: true }, reason);
 }
-
-const isUnderWay = ({ stage }: Decision) => stage === "saving" || stage === "saved";
 
 export function ReviewPage() {
   useTitle("Review");
-  const once = useOnce("review", async () => {
-    const answer = await read<{ queue: ReviewItem[] }>("review");
-    settled.set(new Map());
-    return answer;
-  });
-  const [view, setView] = useRemembered("review view", "All");
-  const [queues, setQueues] = useRemembered("review queues", 0);
-  const nextQueue = () => {
-    setQueues(queues + 1);
-    once.again();
-  };
+  const { nth, rows, once, live, next, lookAgain } = useQueue();
+  const [view, setView] = useKeptInTab("review view", "All");
   const [chosen, choose] = useState<Id>();
-  const verdicts = useSignal(settled);
-  const waiting = new Set(useSignal(decisions).flatMap((it) => (isUnderWay(it) ? [it.id] : [])));
-  const queue = once.value?.queue.filter((item) => view === "All" || item.mass_caller);
-  const open = queue?.filter(({ id }) => !verdicts.has(id) && !waiting.has(id)) ?? [];
-  const shown = open.find(({ id }) => id === chosen) ?? open[0];
+  const own = new Map(useSignal(decisions).flatMap((it) => (isTrouble(it) ? [] : [[it.id, it]])));
+  const standings = live.value;
+  /** What stands in the place of a row's buttons, if it needs no verdict. */
+  const outcomeOf = ({ id }: Row) => {
+    const [decision, now] = [own.get(id), standings?.get(id)];
+    if (decision && decision.stage !== "done") return "Saving…";
+    if (standings && !now) return "No longer has calls";
+    const state = decision?.choice.to ?? stateOf(now ?? {});
+    return state === "unmarked" ? undefined : state;
+  };
+  const queue = rows?.filter((row) => view === "All" || row.mass_caller) ?? [];
+  const open = queue.filter((row) => !outcomeOf(row));
+  const fromChosen = queue.slice(
+    Math.max(
+      0,
+      queue.findIndex(({ id }) => id === chosen),
+    ),
+  );
+  const shown = fromChosen.find((row) => open.includes(row)) ?? open.at(-1);
   const aside = (
     <span class="actions">
-      {queue && `${count(open.length)} of ${count(queue.length)} left`}
+      {rows && `${count(open.length)} of ${count(queue.length)} left`}
       <Tabs names={VIEWS} chosen={view} choose={setView} />
-      <button class="plain" onClick={nextQueue}>
+      <button class="plain" onClick={next}>
         Next queue
       </button>
     </span>
@@ -65,74 +60,88 @@ export function ReviewPage() {
   return (
     <main class="review">
       <Card name="To review" aside={aside}>
-        <Pending once={once} />
-        {queue?.length === 0 && <Empty>Nobody is waiting for a verdict.</Empty>}
-        {!!queue?.length && (
-          <Scroll subject={`review ${view} ${queues}`}>
+        {!rows?.length && <Pending once={once} />}
+        {rows && once.value && queue.length === 0 && <Empty>Nobody is waiting for a verdict.</Empty>}
+        {queue.length > 0 && (
+          <Scroll subject={`review ${view} ${nth}`}>
             <table>
               <thead>
                 <tr>
                   <th>Subscriber</th>
                   <th class="number">Score</th>
-                  <th>Chosen as</th>
-                  <th>Contacts</th>
+                  <th class="detail">Chosen as</th>
+                  <th class="detail">Contacts</th>
                   <th>Verdict</th>
                 </tr>
               </thead>
               <tbody>
-                {queue.map((item) => (
-                  <tr key={item.id} aria-current={item === shown} onFocusIn={() => choose(item.id)}>
-                    <td>
-                      <Subscriber id={item.id} />
-                    </td>
-                    <td class="number">
-                      <Score {...item} />
-                    </td>
-                    <td>{PARTS[item.part]}</td>
-                    <td>
-                      {count(item.contacts)}, {counted(item.callers, "caller")}
-                      {item.mass_caller && <span class="faint"> (a mass caller)</span>}
-                    </td>
-                    <td>
-                      {verdicts.get(item.id) ??
-                        (waiting.has(item.id) ? "Saving…" : <Choices item={item} explain={() => choose(item.id)} />)}
-                    </td>
-                  </tr>
-                ))}
+                {queue.map((row) => {
+                  const now = standings?.get(row.id);
+                  const hasChanged = now && haveGone(row.seen, now);
+                  const explain = () => {
+                    choose(row.id);
+                    if (hasChanged) lookAgain(row.id, now);
+                  };
+                  return (
+                    <tr key={row.id} aria-current={row === shown} onFocusIn={() => choose(row.id)}>
+                      <td>
+                        <Subscriber id={row.id} />
+                      </td>
+                      <td class="number">{(now || !standings) && <Score {...(now ?? row)} />}</td>
+                      <td class="detail">{PARTS[row.part]}</td>
+                      <td class="detail">
+                        {!standings || now?.degree === row.contacts ? <Contacts {...row} /> : count(now?.degree ?? 0)}
+                      </td>
+                      <td>{outcomeOf(row) ?? <Choices row={row} hasChanged={!!hasChanged} explain={explain} />}</td>
+                    </tr>
+                  );
+                })}
               </tbody>
             </table>
           </Scroll>
         )}
+        {live.error && <p class="notice">Not up to date: {live.error.message}</p>}
       </Card>
       {shown && <Why id={shown.id} />}
     </main>
   );
 }
 
-function Choices({ item, explain }: { item: ReviewItem; explain(): void }) {
-  const barred = useIsReader() && { disabled: true, title: onlyReads("A verdict") };
+/** As they were when the queue was read. */
+function Contacts({ contacts, callers, mass_caller }: Row) {
+  return (
+    <>
+      {count(contacts)}, {counted(callers, "caller")}
+      {mass_caller && <span class="faint"> (a mass caller)</span>}
+    </>
+  );
+}
+
+function Choices({ row, hasChanged, explain }: { row: Row; hasChanged: boolean; explain(): void }) {
+  const isReader = useIsReader();
+  const barred = { disabled: isReader || hasChanged, title: isReader ? onlyReads("A verdict") : undefined };
   return (
     <span class="actions">
-      <button class="plain" {...barred} onClick={() => give(item, "flagged")}>
+      <button class="plain" {...barred} onClick={() => give(row, "flagged")}>
         Fraud
       </button>
-      <button class="plain" {...barred} onClick={() => give(item, "cleared")}>
+      <button class="plain" {...barred} onClick={() => give(row, "cleared")}>
         Honest
       </button>
       <button class="link" onClick={explain}>
-        Why?
+        {hasChanged ? "Changed: look again" : "Why?"}
       </button>
     </span>
   );
 }
 
 function Why({ id }: { id: Id }) {
-  const once = useOnce(`why ${id}`, () => read<{ reasons: Reason[] }>(subscriberPath(id, "explanation"), { limit: 1 }));
+  const live = useLive(`why ${id}`, () => read<{ reasons: Reason[] }>(subscriberPath(id, "explanation"), { limit: 1 }));
   return (
     <Card name="Reasons" title={<Written id={id} />}>
-      <Pending once={once} />
+      <Trouble live={live} />
       <div class="scroll">
-        {once.value?.reasons.map(({ text, points }) => (
+        {live.value?.reasons.map(({ text, points }) => (
           <p class="summary">
             <b>{points > 0 ? `+${points}` : points}</b> {text}
           </p>

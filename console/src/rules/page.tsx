@@ -1,22 +1,22 @@
 // The rules that the cluster keeps: writing one, seeing who matches it, and following it.
 
 import { useState } from "preact/hooks";
-import { get, post, query, read, withPin } from "../api";
+import { query, read, withPin } from "../api";
 import { onlyReads, useIsReader } from "../bearer";
 import { counted } from "../format";
 import { ruleToWatch } from "../investigate/alerts";
-import { useOnce } from "../live";
-import { Card, Empty, Pending, Subscriber, Superstep } from "../parts";
+import { useLive, useOnce } from "../live";
+import { Card, Empty, Pending, Subscriber, Superstep, Trouble } from "../parts";
 import { useRemembered } from "../remembered";
 import { go } from "../route";
 import type { Id, Rule } from "../shapes";
 import { useTitle } from "../title";
+import { areSame, changeRule, type Conditions, readRules } from "./orders";
 
 const LISTED_MAX = 100;
 
 /** `stored` is the rule that it began as. */
 type Draft = { name: string; when: string; until: string; stored?: Rule };
-type Conditions = Pick<Rule, "when" | "until">;
 
 const BLANK: Draft = { name: "", when: "", until: "" };
 
@@ -41,7 +41,8 @@ async function matchesOf(rule: Conditions) {
 
 export function RulesPage() {
   useTitle("Rules");
-  const list = useOnce("rules", () => get<{ rules: Rule[] }>("rules"));
+  const [ordersGiven, setOrdersGiven] = useState(0);
+  const list = useLive(`rules ${ordersGiven}`, readRules);
   const [draft, setDraft] = useRemembered("rule draft", BLANK);
   const [tried, setTried] = useState<{ rule: Conditions; at: number }>();
   const [trouble, setTrouble] = useState<string>();
@@ -56,21 +57,26 @@ export function RulesPage() {
   const [name, stored] = [draft.name.trim(), draft.stored];
   const conditions = { when: draft.when.trim(), until: draft.until.trim() || null };
   const isStored = stored?.name === name;
-  const isSaved =
-    isStored && stored.when.trim() === conditions.when && (stored.until?.trim() ?? null) === conditions.until;
-  const order = async (path: string, body: object, next: Draft) => {
+  const seen = isStored ? stored : undefined;
+  const present = list.value ? list.value.rules.find((rule) => rule.name === name) : seen;
+  const isOvertaken = isStored && !areSame(present, seen);
+  const isSaved = isStored && !isOvertaken && areSame(seen, conditions);
+  const order = async (wanted?: Conditions) => {
     try {
-      await post(path, body);
-      edit(next);
-      list.again();
+      await changeRule(name, seen, wanted);
+      edit(wanted ? draftOf({ name, ...wanted }) : BLANK);
     } catch (error) {
       setTrouble((error as Error).message);
+      setDropping(false);
     }
+    setOrdersGiven((given) => given + 1);
   };
   const save = (event: Event) => {
     event.preventDefault();
-    order("rules/create", { name, ...conditions, replace: isStored }, draftOf({ name, ...conditions }));
+    order(conditions);
   };
+  /** What the analyst has typed stays. */
+  const catchUp = () => edit(present && areSame(seen, conditions) ? draftOf(present) : { ...draft, stored: present });
   const follow = () => {
     ruleToWatch.set(opening(conditions));
     go("#/");
@@ -81,7 +87,7 @@ export function RulesPage() {
     onInput: ({ currentTarget }: { currentTarget: { value: string } }) =>
       edit({ ...draft, [key]: currentTarget.value }),
   });
-  const notice = trouble ?? (isSaved ? stored.fault : undefined);
+  const notice = trouble ?? (isSaved ? present?.fault : undefined);
   const aside = (
     <button class="plain" onClick={() => edit(BLANK)}>
       New rule
@@ -90,7 +96,6 @@ export function RulesPage() {
   return (
     <main class="sided">
       <Card name="Rules" aside={aside}>
-        <Pending once={list} />
         {list.value?.rules.length === 0 && <Empty>No rule has been stored yet.</Empty>}
         <div class="scroll choices">
           {list.value?.rules.map((rule) => (
@@ -100,6 +105,7 @@ export function RulesPage() {
             </button>
           ))}
         </div>
+        <Trouble live={list} />
       </Card>
       <div class="column">
         <form class="card conditions" aria-label="Rule" onSubmit={save}>
@@ -112,13 +118,8 @@ export function RulesPage() {
           <label>
             Until <textarea rows={2} placeholder="Optional: what closes an alert" {...field("until")} />
           </label>
-          {notice && (
-            <p class="notice sentence" role="alert">
-              {notice}
-            </p>
-          )}
           <footer>
-            <button class="primary" disabled={isSaved || isReader}>
+            <button class="primary" disabled={isSaved || isOvertaken || isReader}>
               {isSaved ? "Stored" : isStored ? "Replace" : "Store"}
             </button>
             <button
@@ -135,13 +136,29 @@ export function RulesPage() {
             <button
               type="button"
               class="plain"
-              disabled={!isStored || isReader}
-              onClick={() => (isDropping ? order("rules/drop", { name }, BLANK) : setDropping(true))}
+              disabled={!isStored || isOvertaken || isReader}
+              onClick={() => setDropping(true)}
             >
-              {isDropping ? "Drop it, and stop its feeds" : "Drop"}
+              Drop
             </button>
             {isReader && <span class="faint">{onlyReads("Storing or dropping a rule")}</span>}
           </footer>
+          {isDropping && !isOvertaken && (
+            <footer>
+              <button type="button" class="primary danger" onClick={() => order()}>
+                Drop it, and stop its feeds
+              </button>
+              <button type="button" class="plain" onClick={() => setDropping(false)}>
+                Keep it
+              </button>
+            </footer>
+          )}
+          {notice && (
+            <p class="notice sentence" role="alert">
+              {notice}
+            </p>
+          )}
+          {isOvertaken && <Overtaken present={present} catchUp={catchUp} />}
         </form>
         {tried ? (
           <Matches key={tried.at} rule={tried.rule} />
@@ -152,6 +169,30 @@ export function RulesPage() {
         )}
       </div>
     </main>
+  );
+}
+
+function Overtaken({ present, catchUp }: { present?: Rule; catchUp(): void }) {
+  return (
+    <p class="notice" role="status">
+      Since you opened this rule, somebody else has{" "}
+      {present ? (
+        <>
+          changed it to <code>{present.when}</code>
+          {present.until && (
+            <>
+              , until <code>{present.until}</code>
+            </>
+          )}
+        </>
+      ) : (
+        "dropped it"
+      )}
+      .{" "}
+      <button type="button" class="link" onClick={catchUp}>
+        Go on from there
+      </button>
+    </p>
   );
 }
 
