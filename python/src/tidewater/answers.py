@@ -154,6 +154,8 @@ class Written(Struct, frozen=True):
     """How many of its new calls were dated within the span of an imported file, and so skipped or counted as asked."""
     too_late_for_rules: int = 0
     """How many of its calls count in the window, but ended too long ago for any rule on `recent` to see them."""
+    forgotten: int = 0
+    """How many of its calls had no effect, since they are dated before one of their numbers was forgotten."""
 
 
 class Source(Struct, frozen=True):

@@ -101,4 +101,4 @@ class IncompleteWarning(UserWarning):
 
 
 class LateWarning(UserWarning):
-    """Some calls had no effect, because they had already left the window, or came too late for any rule on `recent`."""
+    """Some calls came too late: for the window, for a number that has been forgotten, or for any rule on `recent`."""

@@ -6,8 +6,8 @@ use std::ops::{Range, RangeInclusive};
 use rayon::prelude::*;
 use tidewater_model::time_jump::TimeJumpState;
 use tidewater_model::{
-    ActivityContents, Attributed, Change, Dating, Edge, Fields, Forget, Inserts, Mark, MarkNote, Position, Record,
-    Source, SourceChange, Time, VertexId,
+    ActivityContents, Attributed, Change, Dating, Edge, Fields, Forget, Forgetting, Inserts, Mark, MarkNote, Position,
+    Record, Source, SourceChange, Time, VertexId,
 };
 
 use crate::Snapshot;
@@ -263,18 +263,30 @@ impl Graph {
         }
         let released = self.time_jumps.as_mut().map(|time_jumps| time_jumps.release(self.window.stream_time, dating));
         released.into_iter().flatten().for_each(|(call, fields)| self.insert(call, fields));
-        self.finish_forgets();
+        self.finish_forgets(if let Record::Batch(batch) = record { batch.forgetting } else { None });
     }
 
-    /// Drops the calls of the numbers that a record has forgotten. The 100,000 with the latest times are remembered.
-    fn finish_forgets(&mut self) {
+    /// Drops the calls of the numbers that a record has forgotten. Without a rule it is an earlier release's, which dropped
+    /// the step that has the time too, and remembered only the 100,000 numbers with the latest times.
+    fn finish_forgets(&mut self, rule: Option<Forgetting>) {
         let forgets = std::mem::take(&mut self.forgets);
         if forgets.is_empty() {
             return;
         }
-        self.callers.forget(&forgets, self.window);
-        for Forget { id, before, .. } in forgets {
+        let (now, step) = (self.window.stream_time, self.window.seconds.map_or(60, |seconds| seconds.div_ceil(7)));
+        let whole_steps = |forget: &Forget| match rule {
+            Some(_) if forget.before <= now => Forget { before: forget.before.saturating_sub(step - 1), ..*forget },
+            _ => *forget,
+        };
+        self.callers.forget(&Vec::from_iter(forgets.iter().map(whole_steps)), self.window);
+        for Forget { id, mut before, keeps_later } in forgets {
+            if rule == Some(Forgetting::ByCalls) && !keeps_later && now < before {
+                before = now + 1;
+            }
             self.forgotten.insert(id, before.max(self.forgotten.get(&id).copied().unwrap_or(0)));
+        }
+        if rule.is_some() {
+            return;
         }
         let mut times = Vec::from_iter(self.forgotten.iter().map(|(&id, &before)| (before, id)));
         times.sort_unstable();
@@ -326,7 +338,7 @@ impl Graph {
             Change::MarkIf { id, mark: None, .. } => _ = self.marks.remove(&id),
             Change::Forget(_) => {
                 self.mark(change, None);
-                self.finish_forgets();
+                self.finish_forgets(None);
             }
         }
     }

@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidewater_model::{
-    Batch, BulkChunk, Change, Edge, Forget, Import, Record, Source, SourceChange, Time, Update, VertexId, reserved_ids,
+    Batch, BulkChunk, Change, Edge, Forget, Forgetting, Import, Record, Source, SourceChange, Time, Update, VertexId,
+    reserved_ids,
 };
 use tidewater_reference::Snapshot;
 
@@ -244,6 +245,9 @@ impl Stream {
             let reserved = |seq| Update { source: 3, seq, change: Change::Flag(seq % 4) };
             batch.updates.extend(reserved_ids(position, 4).map(reserved));
         }
+        // Logs have earlier releases' forgets too.
+        let rules = [None, Some(Forgetting::ByClock), Some(Forgetting::ByCalls)];
+        batch.forgetting = rules[self.time as usize % rules.len()].filter(|_| batch.has_forgets());
         Write { record: Record::Batch(batch), object: None }
     }
 

@@ -38,6 +38,14 @@ pub struct BatchAcknowledgement {
     /// with `imported=count` they count. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub imported: u64,
+    /// How many of its `repeats` are calls within such a span. For a retry, its first try has counted those as `imported`.
+    /// Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub imported_repeats: u64,
+    /// How many of its calls have no effect, because one of their numbers has been forgotten and they are dated before
+    /// that. Repeats are included, so a retry is told the same. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub forgotten: u64,
 }
 
 fn is_zero(count: &u64) -> bool {

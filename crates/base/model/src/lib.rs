@@ -34,7 +34,7 @@ pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use fields::{CallKind, CallRecord, Fields, GivenFields};
 pub use file_index::{FileIndex, IndexSegment};
-pub use forget::{Forget, Forgotten};
+pub use forget::{Forget, Forgetting, Forgotten};
 pub use import::{FileSamples, FileVersion, Import, KnownFile, Provenance, RowClaim, RowSample, SampledLine};
 pub use inserts::{FieldColumn, Inserts};
 pub use mark_note::MarkNote;

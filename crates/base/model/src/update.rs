@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldColumn, Fields, Forget, MarkNote, SourceChange, Time, VertexId};
+use crate::{FieldColumn, Fields, Forget, Forgetting, MarkNote, SourceChange, Time, VertexId};
 
 /// The most updates that one batch may hold.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -147,6 +147,10 @@ pub struct Batch {
     /// have an effect only if those do.
     #[serde(skip)]
     pub closings: Vec<SourceChange>,
+    /// What dates its forgets. Only a gateway fills this in. Without it they do what they did in earlier releases: each has
+    /// its date, drops every step that begins before that, and makes room among 100,000 numbers.
+    #[serde(skip)]
+    pub forgetting: Option<Forgetting>,
 }
 
 /// What becomes of a stream's new call that is dated within the span of an imported file, which may have brought it too.

@@ -40,6 +40,8 @@ const EXPIRED_EDGE_BYTES: u64 = 256;
 const MARK_BYTES: u64 = 512;
 /// The copies of a mark's note at the peak: with its vertex, in the journal, and on their way to other machines.
 const NOTE_COPIES: u64 = 4;
+/// A forgotten number on the leader, with its copy in a checkpoint that is being saved.
+const FORGOTTEN_BYTES: u64 = 128;
 /// A gap in a source's ids, on the leader, with its copy in a checkpoint that is being saved.
 const GAP_BYTES: u64 = 80;
 /// Likewise a source with the longest name.
@@ -118,6 +120,8 @@ const EXPIRY_PERCENT: u64 = 10;
 pub const QUERIES_PERCENT: u64 = 10;
 /// Marks never leave the window, so they may take only this share.
 const MARKS_PERCENT: u64 = 12;
+/// The leader remembers every forgotten number, and those may take this share of its limit.
+const FORGOTTEN_PERCENT: u64 = 10;
 /// For each so many marks that a token holds, it must leave room for one of another's.
 const MARKS_PER_MARK_LEFT: u64 = 15;
 /// Nor do sources and their gaps. Beyond this share of the leader's limit, each token may have only a few.
@@ -368,6 +372,13 @@ pub fn room_in_slots(summary: &Summary) -> u64 {
 /// How many flags and clears so many workers with this limit may hold.
 pub fn marks_max(limit_bytes: u64, workers: u64) -> u64 {
     limit_bytes / 100 * MARKS_PERCENT / MARK_BYTES * workers
+}
+
+/// How many forgotten numbers workers with this limit may remember. Gateways hold them too, and waves of chunks carry them,
+/// so no limit allows more than the assumed one.
+pub fn forgotten_max(limit_bytes: Option<u64>) -> u64 {
+    limit_bytes.map_or(ASSUMED_LIMIT_BYTES, |limit| limit.min(ASSUMED_LIMIT_BYTES)) / 100 * FORGOTTEN_PERCENT
+        / FORGOTTEN_BYTES
 }
 
 /// Whether a token may hold so many marks, if the budget then has room for so many more. None can take the last of it,

@@ -19,6 +19,7 @@ mod spent;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod times;
 mod undo;
 mod verdict;
@@ -45,6 +46,7 @@ use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
 pub use self::supply::Supply;
+pub use self::timeline::Timeline;
 use self::times::Times;
 pub use self::undo::{FileHistory, FileStanding, Life};
 pub use self::verdict::{Intent, Verdict};
@@ -162,6 +164,8 @@ pub struct Sources {
     supply: Supply,
     #[serde(skip)]
     file_history: FileHistory,
+    #[serde(skip)]
+    timeline: Timeline,
 }
 
 /// What a checkpoint has of the sources after their [`Losses`]. One of an earlier build lacks it.

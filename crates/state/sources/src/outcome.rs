@@ -3,12 +3,15 @@
 //! The leader applies records by these rules. Each gateway follows the log by the same ones, to tell writers the outcome.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Attributed, Batch, BulkChunk, Change, Imported, Position, Record, Source, SourceChange, Time};
+use tidewater_model::{
+    Attributed, Batch, BulkChunk, Change, Forgotten, Imported, KnownFile, Position, Record, Source, SourceChange, Time,
+};
 
 use super::closed::count_ids;
-use super::{Appendix, FileHistory, Losses, Sources, Supply};
+use super::{Appendix, FileHistory, Losses, Sources, Supply, Timeline};
 
 /// Why a record has no effect at all, and uses no id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,13 +43,14 @@ pub type Outcome = Result<Tally, Void>;
 
 /// All that [`Sources`] are, for a node that is to go on from them.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SourcesCopy(Sources, Losses, Appendix, Supply, FileHistory);
+pub struct SourcesCopy(Sources, Losses, Appendix, Supply, FileHistory, Timeline, Option<Arc<Forgotten>>);
 
 impl SourcesCopy {
     /// The sources as they were copied.
     pub fn restore(self) -> Sources {
-        let Self(mut sources, losses, appendix, supply, files) = self;
+        let Self(mut sources, losses, appendix, supply, files, timeline, forgotten) = self;
         sources.restore(losses, appendix, Some(supply), files);
+        sources.timeline = timeline.with_forgotten(forgotten);
         sources
     }
 }
@@ -60,17 +64,58 @@ impl Sources {
             self.appendix.clone(),
             self.supply.clone(),
             self.file_history.clone(),
+            self.timeline.clone(),
+            self.timeline.forgotten().cloned(),
         )
+    }
+
+    /// Stream time, and the forgotten numbers.
+    pub fn timeline(&self) -> &Timeline {
+        &self.timeline
+    }
+
+    /// The same, for whoever knows the window or applies the log.
+    pub fn timeline_mut(&mut self) -> &mut Timeline {
+        &mut self.timeline
+    }
+
+    /// Takes these in again, after [all else](Self::restore) from a checkpoint at this stream time.
+    pub fn restore_timeline(&mut self, timeline: Option<Timeline>, forgotten: Option<Arc<Forgotten>>, time: Time) {
+        let presumed = || {
+            let files = self.imports.indexed().map(|(source, index)| (source.clone(), index.latest));
+            let streamed = [self.supply.streamed(), self.appendix.streamed.spans()];
+            Timeline::presumed(time, files, streamed.iter().filter_map(|spans| Some(spans.last()?[1])).max())
+        };
+        self.timeline = timeline.unwrap_or_else(presumed).with_forgotten(forgotten);
+    }
+
+    fn note_latest_call(&mut self, position: Position, source: &Source, time: Time) {
+        let file = KnownFile::source_of_file(source).filter(|file| self.imports.is_known(file));
+        self.timeline.note_call(position, file, time);
     }
 
     /// Takes in the next record as the leader does, without applying its updates to anything.
     pub fn take_in(&mut self, position: Position, logged: Attributed) -> Outcome {
         self.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds)?;
         match logged.record {
-            Record::Batch(batch) => return Ok(self.admit_batch(position, &batch, 0, |_, _| ())),
-            Record::Bulk(chunk) => return Ok(self.admit_chunk(&chunk).1),
+            Record::Batch(batch) => {
+                let mut forgets = Vec::new();
+                let tally = self.admit_batch(position, &batch, 0, |_, change| {
+                    if let Change::Forget(forget) = change {
+                        forgets.push(forget);
+                    }
+                });
+                self.timeline.forget(position, &forgets, batch.forgetting, self.timeline.stream_time());
+                return Ok(tally);
+            }
+            Record::Bulk(chunk) => return Ok(self.admit_chunk(position, &chunk).1),
+            Record::Source(change @ SourceChange::Undo(_)) => {
+                self.apply(position, change);
+                self.timeline.date_again();
+            }
             Record::Source(change) => self.apply(position, change),
-            Record::Advance(_) | Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
+            Record::Advance(time) => self.timeline.advance(time),
+            Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
         }
         Ok(Tally::default())
     }
@@ -134,7 +179,7 @@ impl Sources {
         let mut skipped_times = None;
         for (source, seqs, run) in batch.runs() {
             let repeats = self.admit_counted(source, seqs, &mut tally);
-            let is_streamed = !self.imports.brings_a_file(source);
+            let (is_streamed, mut latest) = (!self.imports.brings_a_file(source), None);
             for (update, index) in run.iter().zip(&mut indexes) {
                 if is_among(&repeats, update.seq) {
                     skipped_marks.extend(update.change.is_mark().then_some(index));
@@ -150,7 +195,13 @@ impl Sources {
                     }
                     self.note_streamed([time; 2], batch.imported);
                 }
+                latest = latest.max(update.change.call_time());
                 apply(index as usize, update.change);
+            }
+            match latest {
+                Some(time) if is_streamed => self.timeline.note_call(position, None, time),
+                Some(time) => self.note_latest_call(position, source, time),
+                None => {}
             }
         }
         skipped_times.into_iter().for_each(|times| self.note_skipped_calls(times));
@@ -160,10 +211,13 @@ impl Sources {
     }
 
     /// The same for a chunk. Returns the numbers of the rows that are repeats, unless no row is new.
-    pub fn admit_chunk(&mut self, chunk: &BulkChunk) -> (Option<Vec<RangeInclusive<u64>>>, Tally) {
+    pub fn admit_chunk(&mut self, position: Position, chunk: &BulkChunk) -> (Option<Vec<RangeInclusive<u64>>>, Tally) {
         let mut tally = Tally::default();
         let Some(seqs) = seqs_of(chunk) else { return (None, tally) };
         let repeats = Some(self.admit_counted(&chunk.source, seqs.clone(), &mut tally)).filter(|it| *it != [seqs]);
+        if let Some(latest) = chunk.latest.filter(|_| repeats.is_some()) {
+            self.note_latest_call(position, &chunk.source, latest);
+        }
         if repeats.is_some() && !self.imports.brings_a_file(&chunk.source) {
             match (chunk.imported, chunk.latest) {
                 (Some((rule, span)), _) => self.note_streamed(span, Some(rule)),

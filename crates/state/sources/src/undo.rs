@@ -88,6 +88,7 @@ impl Sources {
             // Whoever replaces the file may have another token, and the same calls.
             self.disown(&source);
             self.supply.replace(&source, None);
+            self.timeline.undo(&source);
             self.imports.undo(position, &source, closed_below);
             self.file_history.relied_on.remove(&source);
             self.file_history.lives.insert(source, Life { began, undone: Some(position) });

@@ -23,7 +23,7 @@ pub struct Arguments {
     /// A file with more of them, one a line
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
-    /// Keep the calls from this time on, as in 2026-03-09T00:00:00Z. With a window, up to a seventh of it after that goes too
+    /// Keep the calls from this time on, as in 2026-03-09T00:00:00Z. It is refused if they cannot be told from the earlier ones
     #[arg(long, value_name = "TIME")]
     before: Option<tidewater_settings::Until>,
     /// Why, in one line, for the audit file

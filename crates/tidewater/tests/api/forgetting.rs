@@ -1,6 +1,7 @@
 //! A forgotten number begins again with nothing, whatever then happens to the cluster.
 
-use tidewater_model::{Fields, GivenFields};
+use tidewater_client::WriteOptions;
+use tidewater_model::{Fields, GivenFields, Imported};
 
 use super::audited_marks::audited;
 use super::call_fields::exported;
@@ -107,4 +108,127 @@ async fn a_forget_applies_once_is_audited_and_is_refused_ahead_of_its_time_or_am
     assert_eq!(post_rows(&cluster, "crm,2,insert,1,4,,\ncrm,3,insert,1,5,,60").await.status, 200);
     assert_eq!(post_rows(&cluster, "crm,0,forget,1,,,").await.json()["repeats"], 1);
     assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| [edge[0], edge[1]])), [[1, 4], [2, 3]]);
+}
+
+async fn pairs(cluster: &Cluster) -> Vec<[u64; 3]> {
+    Vec::from_iter(edges(cluster).await.iter().map(|edge| [edge[0], edge[1], edge[2]]))
+}
+
+fn import(cluster: &Cluster, name: &str, calls: &[(u64, u64, u32)], options: &[&str]) -> String {
+    let rows = String::from_iter(calls.iter().map(|(src, dst, time)| format!("{src},{dst},{time}\n")));
+    std::fs::write(cluster.dir().join(name), format!("src,dst,time\n{rows}")).unwrap();
+    run(cluster, &[&["import", name], options].concat()).unwrap()
+}
+
+#[tokio::test]
+async fn after_an_undo_a_forgets_date_and_every_count_are_those_of_a_cluster_that_never_had_the_file() {
+    let options = [&OPTIONS[..], &["--programs=degrees,recent"]].concat();
+    let mut told = Vec::new();
+    for has_wrong_file in [false, true] {
+        let mut cluster = start(&options).await;
+        import(&cluster, "monday.csv", &[(1, 2, NOW - 6 * DAY), (3, 4, NOW - 5 * DAY)], &[]);
+        if has_wrong_file {
+            import(&cluster, "wrong.csv", &[(8, 9, NOW - DAY)], &[]);
+        }
+        assert_eq!(post_rows(&cluster, "desk,0,forget,1,,,").await.status, 200);
+        if has_wrong_file {
+            run(&cluster, &["imports", "undo", "wrong.csv"]).unwrap();
+        }
+        let mut counts = Vec::new();
+        for source in ["first", "restarted"] {
+            let calls = [call(1, 5, 4, 1), call(1, 6, 5, 1), call(7, 1, 6, 1), call(3, 7, 6, 1)];
+            let batch = Batch::of_calls(Source::new(source).unwrap(), 0, calls);
+            let written = cluster.client().write_with(&batch, counting()).await.unwrap();
+            counts.push([written.forgotten, written.too_late_for_rules]);
+            await_position(&cluster, written.position).await;
+            run(&cluster, &["verify"]).unwrap();
+            cluster.crash();
+            cluster.resume(&options);
+        }
+        told.push((counts, pairs(&cluster).await));
+    }
+    assert_eq!(told[0], (vec![[2, 3]; 2], vec![[1, 5, 2], [3, 4, 1], [3, 7, 2]]));
+    assert_eq!(told[1], told[0]);
+}
+
+#[tokio::test]
+async fn a_forget_is_dated_by_the_calls_before_it_in_the_log_though_no_superstep_has_shown_them() {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "first", &[insert(3, 4, 1, NOW - 6 * DAY)]).await;
+    let workers = ["worker-0", "worker-1", "worker-2"];
+    workers.iter().for_each(|name| cluster.node(name).freeze());
+    for rows in [format!("a,0,insert,5,6,1,{NOW}"), "a,1,forget,1,,,".into()] {
+        assert_eq!(post_rows(&cluster, &rows).await.status, 200);
+    }
+    let answer = post_rows(&cluster, &format!("a,2,insert,1,2,1,{}", NOW - DAY)).await.json();
+    workers.iter().for_each(|name| cluster.node(name).thaw());
+    assert_eq!((pairs(&cluster).await, &answer["forgotten"]), (vec![[3, 4, 1], [5, 6, 1]], &1.into()));
+}
+
+#[tokio::test]
+async fn a_forgotten_numbers_calls_are_counted_by_every_way_in_and_again_for_a_retry() {
+    let cluster = start(&OPTIONS).await;
+    run(&cluster, &["forget", "id:1", "--before", &(NOW - DAY).to_string()]).unwrap();
+    for (name, time, options) in [("a.csv", NOW - 6 * DAY, &[][..]), ("b.csv", NOW - 5 * DAY, &["--bulk"])] {
+        let said = import(&cluster, name, &[(1, 2, time), (2, 1, time + 1), (3, 4, time + 2)], options);
+        assert!(said.contains("durable"), "{said}");
+    }
+    let calls = [insert(1, 2, 1, NOW - DAY - 1), insert(1, 2, 1, NOW - DAY), insert(5, 6, 1, NOW - 6 * DAY + 1)];
+    let batch = Batch::numbered(Source::new("switch").unwrap(), 0, calls);
+    let skipping = WriteOptions { imported: Imported::Skip, ..WriteOptions::default() };
+    for expected in [[1, 1, 0, 0], [1, 0, 1, 3]] {
+        let it = cluster.client().write_with(&batch, skipping).await.unwrap();
+        assert_eq!([it.forgotten, it.imported, it.imported_repeats, it.repeats], expected);
+    }
+    assert_eq!(pairs(&cluster).await, [[1, 2, 1], [3, 4, 2]]);
+}
+
+#[tokio::test]
+async fn a_forget_with_a_time_drops_just_the_earlier_calls_or_is_refused_and_changes_nothing() {
+    let handover = NOW - 3 * DAY;
+    let (old, new) = (handover - 2 * DAY, handover + 2 * DAY);
+    for options in [&OPTIONS[..], &OPTIONS[..1]] {
+        let (cluster, has_window) = (start(options).await, options.len() > 1);
+        let forget =
+            |id: u64, time: u32| run(&cluster, &["forget", &format!("id:{id}"), "--before", &time.to_string()]);
+        let calls = [
+            [insert(1, 11, 1, old), insert(12, 1, 1, new)],
+            [insert(2, 21, 1, old), insert(2, 21, 1, new)],
+            [insert(3, 31, 1, handover - 1), insert(3, 31, 1, handover)],
+            [insert(41, 4, 1, handover - 1), insert(41, 4, 1, handover)],
+            [insert(5, 51, 1, new - 1), insert(52, 5, 1, new)],
+        ];
+        apply(&cluster, "switch", calls.as_flattened()).await;
+        forget(1, handover).unwrap();
+        assert_eq!(forget(2, handover).is_ok(), has_window);
+        for id in [3, 4] {
+            let said = forget(id, handover).unwrap_err();
+            assert!(said.contains("cannot be told from the later ones") && said.contains("whole"), "{said}");
+        }
+        // No call is that late, so all are the old owner's. Nor can a second forget find an earlier one.
+        forget(5, new + 1).unwrap();
+        apply(&cluster, "new", &[insert(5, 53, 2, new + 1), insert(3, 32, 1, old)]).await;
+        forget(5, new + 1).unwrap();
+        let left = [[2, 21, 2 - u64::from(has_window)], [3, 31, 2], [3, 32, 1], [5, 53, 2], [12, 1, 1], [41, 4, 2]];
+        assert_eq!(pairs(&cluster).await, left);
+        run(&cluster, &["verify"]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_forgotten_number_is_let_go_and_a_forget_that_has_no_room_is_refused() {
+    let cluster = start(&["--workers=1", "--programs=degrees", "--memory-limit=192MiB"]).await;
+    apply(&cluster, "switch", &[insert(1, 2, 1, 60)]).await;
+    let forget = async |first: u64| {
+        let forgets = (first..first + 10_000).map(|id| Change::Forget(tidewater_model::Forget::all(id)));
+        cluster.client().write(&Batch::numbered(Source::new("crm").unwrap(), first, forgets)).await
+    };
+    for first in (10..150_000).step_by(10_000) {
+        forget(first).await.unwrap();
+    }
+    let said = forget(150_010).await.unwrap_err().to_string();
+    assert!(said.contains("has room for") && said.contains("memory_limit"), "{said}");
+    forget(10).await.unwrap();
+    apply(&cluster, "late", &[insert(10, 2, 1, 60), insert(150_009, 2, 1, 60), insert(150_010, 2, 1, 60)]).await;
+    assert_eq!(pairs(&cluster).await, [[1, 2, 1], [150_010, 2, 1]]);
 }

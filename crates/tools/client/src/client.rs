@@ -126,7 +126,7 @@ impl Client {
     pub(crate) async fn log_chunk_as(&self, chunk: &StoredChunk, import: PartOfImport) -> Result<Position, Error> {
         let answer: BatchAcknowledgement =
             self.session.post_json(&part_of("/v1/imports", import), chunk, CHUNK_LIMIT).await?;
-        self.session.note_too_late(answer.too_late_for_rules);
+        self.session.warnings().note(&answer);
         Ok(answer.position)
     }
 

@@ -24,7 +24,7 @@ mod importer;
 mod log;
 mod pin;
 mod session;
-mod too_late;
+mod warnings;
 
 pub use alerts::Alerts;
 pub use client::Client;

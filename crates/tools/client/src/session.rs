@@ -16,7 +16,7 @@ use tidewater_api::{FEED_HEADER, Lookup, ORDERS_REVISION_HEADER, Stamped, Wanted
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 
 use crate::gateways::{Condition, Failure, Gateway, Gateways};
-use crate::too_late::TooLate;
+use crate::warnings::Warnings;
 use crate::{Download, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -31,7 +31,7 @@ pub struct Session {
     patience: Duration,
     latest_seen: Arc<AtomicU64>,
     cutoff_seen: Arc<AtomicU64>,
-    too_late: Arc<TooLate>,
+    warnings: Arc<Warnings>,
     is_feed: bool,
     orders_revision: Option<u64>,
 }
@@ -43,7 +43,7 @@ impl Session {
             patience: Duration::from_secs(60),
             latest_seen: Arc::default(),
             cutoff_seen: Arc::default(),
-            too_late: Arc::default(),
+            warnings: Arc::default(),
             is_feed: false,
             orders_revision: None,
         }
@@ -67,8 +67,8 @@ impl Session {
         Self { patience: self.patience, is_feed: self.is_feed, ..Self::new(self.gateways.for_cluster(cluster)) }
     }
 
-    pub fn note_too_late(&self, calls: u64) {
-        self.too_late.note(calls);
+    pub(crate) fn warnings(&self) -> &Warnings {
+        &self.warnings
     }
 
     pub fn gateways(&self) -> &[Arc<Gateway>] {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::time_jump::Count;
 use crate::{
-    Batch, BulkChunk, FieldColumn, Imported, MarkNote, Omission, Record, Screening, Source, SourceChange, Time, Update,
+    Batch, BulkChunk, FieldColumn, Forgetting, Imported, MarkNote, Omission, Record, Screening, Source, SourceChange,
+    Time, Update,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -34,11 +35,26 @@ enum Stored<'a> {
         Cow<'a, [SourceChange]>,
     ),
     BulkWithRule(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>, Time, (Imported, [Time; 2])),
+    /// It has only marks, so no fields.
+    BatchWithForgets(
+        Cow<'a, [Source]>,
+        Cow<'a, [Update]>,
+        Option<Cow<'a, MarkNote>>,
+        Option<Imported>,
+        Cow<'a, [SourceChange]>,
+        Forgetting,
+    ),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
+            Self::Batch(Batch {
+                sources, updates, fields, note, imported, closings, forgetting: Some(rule), ..
+            }) if fields.is_empty() => {
+                let note = note.as_deref().map(Cow::Borrowed);
+                Stored::BatchWithForgets(sources.into(), updates.into(), note, *imported, closings.into(), *rule)
+            }
             Self::Batch(Batch { sources, updates, fields, note, imported, closings, .. })
                 if imported.is_some() || !closings.is_empty() =>
             {
@@ -101,6 +117,12 @@ impl<'a> Deserialize<'a> for Record {
                 imported,
                 closings: closings.into_owned(),
                 ..batch(sources, updates, fields, note)
+            }),
+            Stored::BatchWithForgets(sources, updates, note, imported, closings, rule) => Self::Batch(Batch {
+                imported,
+                closings: closings.into_owned(),
+                forgetting: Some(rule),
+                ..batch(sources, updates, Cow::default(), note)
             }),
             Stored::BulkWithRule(chunk, slices, earliest, imported) => {
                 let (slices, imported) = (slices.into_owned(), Some(imported));
@@ -186,6 +208,14 @@ mod tests {
         let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
         let record = Record::Bulk(BulkChunk { earliest: 3, imported: Some((Imported::Count, [3, 4])), ..chunk });
         assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 13], &plain[2..], &[0, 3, 2, 3, 4]].concat());
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn a_batch_with_forgets_keeps_its_layout() {
+        let plain = Batch::numbered(Source::new("s").unwrap(), 9, [Change::Forget(crate::Forget::before(5, 7))]);
+        let record = Record::Batch(Batch { forgetting: Some(Forgetting::ByCalls), ..plain });
+        assert_eq!(*RECORD.open(&record.encode()).unwrap(), [0, 14, 1, 1, b's', 1, 0, 9, 6, 5, 7, 1, 0, 0, 0, 1]);
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use tidewater_lanes::{Request, Slot, Vertices, Wanted};
-use tidewater_model::{Edge, Mark, Rank, VertexId};
+use tidewater_model::{Edge, Forget, Mark, Rank, VertexId};
 use tidewater_protocol::results::{Contact, Contacts, Cursor, NotedMark, Page, PinnedQuery};
 
 use super::graph::{PinnedGraph, Vertex};
@@ -34,6 +34,9 @@ pub(super) fn request_for(query: &PinnedQuery, page_items_max: usize) -> Option<
             listed(&ids[..ids.len().min(page_items_max.max(1))], wanted, page_items_max)
         }
         PinnedQuery::LastCalls { callers, .. } => listed(callers, Wanted::CONTACTS, usize::MAX),
+        PinnedQuery::Unplaced { callers, .. } => {
+            listed(&callers[..callers.len().min(page_items_max.max(1))], Wanted::CONTACTS, page_items_max)
+        }
         PinnedQuery::Cleared { ids, .. } => listed(ids, Wanted::HEADS, usize::MAX),
         PinnedQuery::Marks { ids, .. } => listed(ids, Wanted::STORED, usize::MAX),
         _ => None,
@@ -95,6 +98,10 @@ impl Questioned<'_> {
                 let times = self.listed(&callers).map(|caller| last_call(caller?)).collect();
                 reply.with(Some(times))
             }
+            PinnedQuery::Unplaced { callers, forgets, reply } => {
+                let callers = self.listed(&callers).take(self.page_items_max.max(1));
+                reply.with(Some(callers.map(|caller| Some(self.unplaced(caller?, &forgets))).collect()))
+            }
             PinnedQuery::Cleared { ids, reply } => {
                 let cleared = self.listed(&ids).flatten().filter(|&vertex| graph.mark(vertex) == Some(Mark::Cleared));
                 reply.with(Some(cleared.map(|vertex| graph.id(vertex)).collect()))
@@ -108,6 +115,19 @@ impl Questioned<'_> {
             }
             _ => unreachable!("the question is about the graph"),
         }
+    }
+
+    fn unplaced(&self, caller: Vertex, forgets: &[Forget]) -> Option<Forget> {
+        let (src, clock) = (self.graph.id(caller), self.graph.clock());
+        let forget_of = |id| Some(forgets[forgets.binary_search_by_key(&id, |it| it.id).ok()?]);
+        self.graph.edge_pairs(caller).find_map(|((dst, _), edges)| {
+            [src, dst].into_iter().filter_map(forget_of).find(|forget| {
+                clock
+                    .calls(src, edges.made)
+                    .iter()
+                    .any(|&(weight, time)| forget.cannot_place(clock.window, weight, time))
+            })
+        })
     }
 
     fn noted_mark(&self, vertex: Vertex) -> Option<NotedMark> {

@@ -375,7 +375,7 @@ impl LogApplier {
             | Record::ConsistencyCheck
             | Record::Restored => true,
         };
-        let (forgotten, mut forgets) = (self.sequencer.forgotten().cloned(), Vec::new());
+        let (mut forgotten, mut forgets) = (None, Vec::new());
         while forgets.is_empty()
             && let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer))
         {
@@ -398,6 +398,10 @@ impl LogApplier {
             }
             if logged.record == Record::ConsistencyCheck {
                 self.consistency_check = Some(logged.position);
+            }
+            // A forget would have to copy them all while they are held, so they are held only for chunks.
+            if chunks.is_empty() && matches!(logged.record, Record::Bulk(_)) {
+                forgotten = self.sequencer.forgotten().cloned();
             }
             let note = if let Record::Batch(batch) = &mut logged.record { batch.note.take() } else { None };
             let apply = |update: Change, fields| {

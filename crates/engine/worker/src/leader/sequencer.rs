@@ -17,7 +17,7 @@ use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{Appendix, FileHistory, Losses, OpenImport, Sources, Supply, is_among};
+use tidewater_protocol::sources::{Appendix, FileHistory, Losses, OpenImport, Sources, Supply, Timeline, is_among};
 
 use super::read_ahead::Logged;
 use super::time_jump_guard::TimeJumpGuard;
@@ -107,9 +107,6 @@ pub struct Sequencer {
     /// The undos that are still to be reached, in order. The rows of their files use their ids, and do nothing else.
     #[serde(skip)]
     undos_ahead: Arc<[LoggedUndo]>,
-    /// From the first forget on. It is copied on write, and stored after the rest.
-    #[serde(skip)]
-    forgotten: Option<Arc<Forgotten>>,
 }
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
@@ -121,27 +118,30 @@ struct Stored(
     Option<Supply>,
     Option<FileHistory>,
     Option<Arc<Forgotten>>,
+    Option<Timeline>,
 );
 
 impl Serialize for Sequencer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (losses, appendix) = (self.sources.losses().clone(), self.sources.appendix().clone());
         let (supply, files) = (self.supply().clone(), self.sources.file_history().clone());
-        Stored(self.clone(), Some(losses), Some(appendix), Some(supply), Some(files), self.forgotten.clone())
+        let (forgotten, timeline) = (self.forgotten().cloned(), Some(self.sources.timeline().clone()));
+        Stored(self.clone(), Some(losses), Some(appendix), Some(supply), Some(files), forgotten, timeline)
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored(mut sequencer, losses, appendix, supply, files, forgotten) = Stored::deserialize(deserializer)?;
-        sequencer.forgotten = forgotten;
+        let Stored(mut sequencer, losses, appendix, supply, files, forgotten, timeline) =
+            Stored::deserialize(deserializer)?;
         let (StreamTime { time, waiting, .. }, has_appendix) = (sequencer.describe_time(), appendix.is_some());
         let sources = Arc::make_mut(&mut sequencer.sources);
         sources.restore(losses.unwrap_or_default(), appendix.unwrap_or_default(), supply, files.unwrap_or_default());
         if !has_appendix {
             sources.presume_streamed(waiting.map_or(time, |waiting| waiting.latest.max(time)));
         }
+        sources.restore_timeline(timeline, forgotten, time);
         Ok(sequencer)
     }
 }
@@ -151,7 +151,7 @@ impl Sequencer {
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
         // Version 7 ends before the jump guard, and version 8 before that guard's last field. These bytes say `None` for
         // either, and for all that `Stored` has after it, and are otherwise left unread.
-        bytes.extend([0; 6]);
+        bytes.extend([0; 7]);
         take(&mut &*bytes)
     }
 
@@ -219,7 +219,7 @@ impl Sequencer {
 
     /// The numbers whose late calls are ignored, if any has ever been forgotten.
     pub fn forgotten(&self) -> Option<&Arc<Forgotten>> {
-        self.forgotten.as_ref()
+        self.sources.timeline().forgotten()
     }
 
     /// The time from which the window is counted.
@@ -243,6 +243,9 @@ impl Sequencer {
     }
 
     pub(crate) fn advance(&mut self, time: Time) {
+        if time > self.sources.timeline().lasting_time() {
+            Arc::make_mut(&mut self.sources).timeline_mut().advance(time);
+        }
         if time > self.stream_time() {
             (self.stream_time, self.advanced_to) = (CrossChecked::new(time.into()), Some(time));
         }
@@ -346,11 +349,17 @@ impl Sequencer {
         if record.updates() > 0 {
             self.record_id = Some(RecordId { position: self.position(), checksum: self.last_checksum });
         }
-        let (time_before, forgotten, mut forgets) = (self.stream_time(), self.forgotten.clone(), Vec::new());
-        let mut apply = |change, fields| {
-            match change {
-                Change::Insert(call) if forgotten.as_ref().is_some_and(|it| it.ignores(call)) => return,
-                Change::Forget(forget) => forgets.push(forget),
+        let (time_before, forgotten, mut forgets) = (self.stream_time(), self.forgotten().cloned(), Vec::new());
+        let forgetting = if let Record::Batch(batch) = &record { batch.forgetting } else { None };
+        let mut apply = |mut change, fields| {
+            match &mut change {
+                Change::Insert(call) if forgotten.as_ref().is_some_and(|it| it.ignores(*call)) => return,
+                Change::Forget(forget) => {
+                    forgets.push(*forget);
+                    if forgetting.is_some() {
+                        *forget = forget.sparing_later(settings.window.map(Window::new), time_before);
+                    }
+                }
                 _ => {}
             }
             apply(change, fields);
@@ -386,7 +395,8 @@ impl Sequencer {
         }
         drop(forgotten);
         if !forgets.is_empty() {
-            Arc::make_mut(self.forgotten.get_or_insert_default()).add(&forgets);
+            let position = self.position();
+            Arc::make_mut(&mut self.sources).timeline_mut().forget(position, &forgets, forgetting, time_before);
         }
         self.expire_indexes(time_before, settings.window.map(Window::new));
         admitted.map(|(_, chunk)| chunk)
@@ -397,7 +407,7 @@ impl Sequencer {
         let has_stepped = |window: &Window| self.stream_time() / window.step() > time_before / window.step();
         if let Some(expired) = window.filter(has_stepped).and_then(|it| it.latest_expired(self.stream_time())) {
             Arc::make_mut(&mut self.sources).expire_indexes(expired);
-            self.forgotten.iter_mut().for_each(|forgotten| Arc::make_mut(forgotten).expire(expired));
+            Arc::make_mut(&mut self.sources).timeline_mut().expire(expired);
         }
     }
 
@@ -431,7 +441,7 @@ impl Sequencer {
     /// `None` if every row was seen before, or is to be undone.
     pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
         let position = self.position();
-        let repeats = Arc::make_mut(&mut self.sources).admit_chunk(&chunk).0?;
+        let repeats = Arc::make_mut(&mut self.sources).admit_chunk(position, &chunk).0?;
         if self.is_withheld(&chunk.source) {
             return None;
         }

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Task, race};
-use tidewater_model::{ActivityTotals, Edge, Rank, Superstep, Time, VertexId};
+use tidewater_model::{ActivityTotals, Edge, Forget, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
@@ -258,6 +258,13 @@ impl Pin {
     /// For each of these vertices in turn, the time of its edge to `callee`, which it must have.
     pub async fn last_calls(&self, callers: &[&VertexResult], callee: VertexId) -> Result<Vec<Time>, ReadError> {
         self.ask_owners(callers, |callers| pinned_query::LastCalls { callers, callee }).await
+    }
+
+    /// One of these forgets that [cannot place](Forget::cannot_place) some calls of these callers. The forgets must be in the
+    /// order of their numbers.
+    pub async fn unplaced(&self, callers: &[&VertexResult], forgets: &[Forget]) -> Result<Option<Forget>, ReadError> {
+        let query = |callers| pinned_query::Unplaced { callers, forgets: forgets.to_vec() };
+        Ok(self.ask_owners(callers, query).await?.into_iter().flatten().next())
     }
 
     /// The packed [activity](tidewater_model::Activity) of each of these vertices in turn.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidewater_host::{RETRY_PAUSE, Task, Watched, race};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Attributed, Omission, Position, Record};
+use tidewater_model::{Attributed, Omission, Position, Record, Time, Window};
 use tidewater_protocol::control::{Checkpoint, ControlState, Skips};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Outcome, Sources, Tally};
@@ -42,8 +42,9 @@ pub struct Outcomes {
 struct Known {
     position: Position,
     sources: Sources,
-    /// The last records up to `position`, each with its checksum, and its outcome unless all of it simply applied.
-    recent: VecDeque<(u64, Option<Box<Outcome>>)>,
+    /// The last records up to `position`, each with its checksum, the stream time after it, and its outcome unless all of
+    /// it simply applied.
+    recent: VecDeque<(u64, Time, Option<Box<Outcome>>)>,
     /// Whether the log has been found to have other records than were read.
     is_refuted: bool,
     backlog: Backlog,
@@ -89,6 +90,11 @@ impl Outcomes {
         self.known.with(|known| known.position)
     }
 
+    /// The stream time there.
+    pub fn stream_time(&self) -> Time {
+        self.known.with(|known| known.sources.timeline().stream_time())
+    }
+
     /// Looks at the sources as of this position or a later one, which is returned too.
     pub async fn look<T>(
         &self,
@@ -100,16 +106,21 @@ impl Outcomes {
 
     /// What has become of a record that has just been acknowledged.
     pub async fn of(&self, record: RecordId) -> Result<Outcome, OutcomeUnknown> {
+        Ok(self.with_time_of(record).await?.0)
+    }
+
+    /// The same, with the stream time just after it.
+    pub async fn with_time_of(&self, record: RecordId) -> Result<(Outcome, Time), OutcomeUnknown> {
         let recall = |known: &mut Known| {
             let index = known.recent.len().checked_sub(1 + usize::try_from(known.position - record.position).ok()?)?;
             Some(known.recent[index].clone())
         };
-        let (checksum, outcome) = self.once_at(record.position, recall).await?.ok_or(OutcomeUnknown)?;
+        let (checksum, time, outcome) = self.once_at(record.position, recall).await?.ok_or(OutcomeUnknown)?;
         if checksum != record.checksum {
             self.known.update(|known| known.is_refuted = true);
             return Err(OutcomeUnknown);
         }
-        Ok(outcome.map_or(Ok(Tally::default()), |outcome| *outcome))
+        Ok((outcome.map_or(Ok(Tally::default()), |outcome| *outcome), time))
     }
 
     /// When the supersteps will have applied all the batches that are logged. A first import's do not count.
@@ -196,7 +207,9 @@ impl Follower {
     fn take_in(&self, record: RecordId, logged: Option<Attributed>) {
         let (latest, now) = (self.reader.latest(), self.reader.control().host().runtime.now());
         let edges = || latest.as_ref().map_or(0, |latest| latest.value.edges());
+        let window = self.reader.control().read(|state| state.cluster_settings()?.window).map(Window::new);
         self.known.update(|known| {
+            let time_before = known.sources.timeline().lasting_time();
             let is_of_first_import = |source| known.sources.imports().of(source).is_some_and(|it| it.rows > edges());
             if let Some(Attributed { record: Record::Batch(batch), .. }) = &logged
                 && !batch.sources.iter().all(is_of_first_import)
@@ -208,7 +221,14 @@ impl Follower {
             if known.recent.len() == KEPT_MAX {
                 known.recent.pop_front();
             }
-            known.recent.push_back((record.checksum, outcome.filter(|it| *it != Ok(Tally::default())).map(Box::new)));
+            let (timeline, outcome) = (known.sources.timeline_mut(), outcome.filter(|it| *it != Ok(Tally::default())));
+            known.recent.push_back((record.checksum, timeline.stream_time(), outcome.map(Box::new)));
+            // What a file's dates have ended counts again once that is undone, and only the leader can read it back.
+            let time = timeline.lasting_time();
+            let stepped = window.filter(|window| time / window.step() > time_before / window.step());
+            if let Some(expired) = stepped.and_then(|window| window.latest_expired(time)) {
+                timeline.expire(expired);
+            }
             known.position = record.position;
         });
     }

@@ -30,7 +30,7 @@ use crate::limits::CHUNK_BODY;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::writes::{Dating, Description, Kind, Logged, RecentEnds, UnloggedChunks, Write, Writes};
+use crate::writes::{Dating, Description, Kind, RecentEnds, UnloggedChunks, Write, Writes};
 
 /// The id of a chunk's first row. The other rows count up from it.
 #[derive(Deserialize, IntoParams)]
@@ -125,7 +125,7 @@ pub async fn log_chunk(
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
     let last_piece = writes.chunks.keep(writer, &chunk, &copy, writes.declared_rows(import).await?).await?;
     dates.commit(&cluster).await?;
-    let Logged { record, tally } = admitted.with_piece(last_piece).append_and_tally().await?;
+    let logged = admitted.with_piece(last_piece).append_and_tally().await?;
     let settling = async {
         if !in_time(writer.is_chunk_kept(&chunk)).await? {
             return Err(Refusal::unavailable("the chunk was stored too long ago"));
@@ -134,8 +134,14 @@ pub async fn log_chunk(
     };
     settling.await.map_err(Refusal::in_doubt)?;
     writes.note_late(dates.late);
-    let too_late_for_rules = writes.note_too_late(&recent_ends);
-    Ok(Json(BatchAcknowledgement { late: dates.late, too_late_for_rules, ..acknowledgement(record.position, tally) }))
+    let earliest = chunk.latest.and(Some(chunk.earliest));
+    let read_calls = move || chunk.unpack_edges(&copy).expect("it has been read before");
+    Ok(Json(BatchAcknowledgement {
+        late: dates.late,
+        too_late_for_rules: writes.note_too_late(&recent_ends, &logged),
+        forgotten: logged.count_forgotten(&cluster, earliest, read_calls).await?,
+        ..acknowledgement(logged.record.position, logged.tally)
+    }))
 }
 
 fn intent_of_chunk(caller: &Caller, chunk: &BulkChunk) -> Intent {

@@ -23,7 +23,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Dating, Kind, Logged, RecentEnds, Write, Writes, date_forgets, replayed_time};
+use crate::writes::{Dating, Forgets, Kind, RecentEnds, Write, Writes, forgetting};
 
 /// Earlier releases' loaders send this with history, which a window that ends now must still refuse.
 #[derive(IntoParams)]
@@ -68,30 +68,32 @@ pub async fn updates(
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, take_old_calls));
     let runs_recent = RecentEnds::are_wanted(&cluster);
-    let replayed = replayed_time(&cluster);
+    let forgetting = forgetting(&cluster);
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
         let mut batch = parse(&bytes, clock, &mut subscribers)?;
         if !batch.fields.is_empty() {
             clock.ensure_window()?;
         }
-        let has_forgets = date_forgets(&mut batch, clock.now, replayed)?;
+        let forgets = Forgets::date(&mut batch, clock.now, forgetting)?;
         batch.imported = Some(imported);
         let intent = intent_of(&batch, token.as_deref(), is_feed)?;
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         batch.note =
             marks.as_ref().map(|marks| now.map(|now| Box::new(marks.note(token.as_deref(), now)))).transpose()?;
-        let dates = (dating.judge_batch(&batch), RecentEnds::of_batch(runs_recent, &batch));
+        let earliest = batch.updates.iter().filter_map(|update| update.change.call_time()).min();
+        let dates = (dating.judge_batch(&batch), RecentEnds::of_batch(runs_recent, &batch), earliest);
         let write = Write::of_updates(&Record::Batch(batch), intent, sketch_key);
-        Ok::<_, Refusal>((write, (marks, has_forgets), dates, subscribers.into_doubts()))
+        Ok::<_, Refusal>((write, (marks, forgets), dates, subscribers.into_doubts()))
     };
-    let (mut write, (marks, has_forgets), (dates, recent_ends), doubts) =
+    let (mut write, (marks, mut forgets), (dates, recent_ends, earliest), doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
-    let is_for_analysts = demand.is_only_marks() && !has_forgets && import.is_none();
+    let is_for_analysts = demand.is_only_marks() && forgets.is_empty() && import.is_none();
     caller.ensure_role(if is_for_analysts { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
     dates.admit(&cluster, write.intent()).await?;
+    forgets.admit(&cluster, &pins, &caller.account, write.intent()).await?;
     // An import's rows come in any order.
     if import.is_none() {
         dates.ensure_no_replay_ends(&cluster).await?;
@@ -106,17 +108,21 @@ pub async fn updates(
         awaited = Some(security.audit().record_marks(&caller, marks, admitted.record(), after).await?);
     }
     security.audit().count_expiries(&caller, demand.expiries);
-    let Logged { record, tally } = admitted.append_and_tally().await?;
-    let position = record.position;
+    let logged = admitted.append_and_tally().await?;
+    let position = logged.record.position;
     if let Some(marks) = awaited {
         marks.logged_at(position);
     }
+    forgets.confirm(&cluster, &pins, &caller.account, &logged).await?;
     writes.note_late(dates.late);
-    let too_late_for_rules = writes.note_too_late(&recent_ends);
-    Ok((
-        named_writes::header_of(record),
-        Json(BatchAcknowledgement { late: dates.late, too_late_for_rules, ..acknowledgement(position, tally) }),
-    ))
+    let answer = BatchAcknowledgement {
+        late: dates.late,
+        too_late_for_rules: writes.note_too_late(&recent_ends, &logged),
+        forgotten: logged.count_forgotten(&cluster, earliest, logged.read_calls()).await?,
+        imported_repeats: logged.count_imported_repeats(&cluster).await?,
+        ..acknowledgement(position, logged.tally)
+    };
+    Ok((named_writes::header_of(logged.record), Json(answer)))
 }
 
 fn intent_of(batch: &Batch, token: Option<&str>, is_feed: bool) -> Result<Intent, Refusal> {

@@ -10,6 +10,7 @@ mod dating;
 mod declared;
 mod forgets;
 pub mod indexes;
+mod left_out;
 mod log_tail;
 mod memory_admission;
 mod owners;
@@ -44,12 +45,11 @@ use self::chunks::Chunks;
 pub use self::chunks::Description;
 pub use self::dating::{CallDates, Dating};
 use self::declared::Declarations;
-pub use self::forgets::{date_forgets, replayed_time};
+pub use self::forgets::{Forgets, forgetting};
 use self::memory_admission::{MemoryAdmission, Reservation};
 use self::owners::Owners;
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
-use self::too_late::LatestCall;
 pub use self::too_late::RecentEnds;
 pub use self::unlogged::UnloggedChunks;
 use self::unsent_credits::UnsentCredits;
@@ -78,6 +78,7 @@ pub struct Write {
     reserved: ReservedUse,
     is_of_import: bool,
     is_first_import: bool,
+    has_forgets: bool,
     /// From its earliest call to its latest, if one within a file's span would make it void.
     guarded_times: Option<[Time; 2]>,
 }
@@ -95,6 +96,7 @@ impl Write {
             reserved: ReservedUse::of(record),
             is_of_import: matches!(record, Record::Bulk(_)),
             is_first_import: false,
+            has_forgets: matches!(record, Record::Batch(batch) if batch.forgetting.is_some()),
             guarded_times: record.guarded_times(),
         }
     }
@@ -142,6 +144,9 @@ struct Room<'a> {
 pub struct Logged {
     pub record: RecordId,
     pub tally: Tally,
+    /// Just after it, if it has an outcome.
+    pub stream_time: Time,
+    bytes: Bytes,
 }
 
 impl Admitted<'_> {
@@ -175,10 +180,11 @@ impl Admitted<'_> {
         let _turn = self.turn.take();
         let record = RecordId::new(self.append_and_count().await?, &bytes);
         if !has_outcome {
-            return Ok(Logged { record, tally: Tally::default() });
+            return Ok(Logged { record, tally: Tally::default(), stream_time: 0, bytes });
         }
-        let outcome = cluster.outcomes().await?.of(record).await.map_err(|why| Refusal::from(why).in_doubt())?;
-        Ok(Logged { record, tally: outcome? })
+        let judged = cluster.outcomes().await?.with_time_of(record).await;
+        let (outcome, stream_time) = judged.map_err(|why| Refusal::from(why).in_doubt())?;
+        Ok(Logged { record, tally: outcome?, stream_time, bytes })
     }
 
     async fn append_and_count(self) -> Result<Position, Refusal> {
@@ -206,7 +212,6 @@ pub struct Writes {
     declarations: Declarations,
     room: MemoryAdmission,
     unsent_credits: UnsentCredits,
-    latest_call: LatestCall,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     import_shape: GraphShape,
@@ -223,7 +228,6 @@ impl Writes {
             parsers: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)),
             chunks: Chunks::new(config.imports_in_store_only),
             admission: Mutex::default(),
-            latest_call: LatestCall::default(),
             owners: Owners::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
@@ -244,8 +248,17 @@ impl Writes {
     /// Refuses a write that the cluster cannot take now, or whose ids are not its sender's to use. Nothing is logged for
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
-        let Write { record, demand, sketch, mut intent, reserved, is_of_import, is_first_import, guarded_times } =
-            write;
+        let Write {
+            record,
+            demand,
+            sketch,
+            mut intent,
+            reserved,
+            is_of_import,
+            is_first_import,
+            has_forgets,
+            guarded_times,
+        } = write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
         reserved.ensure_not_ahead(&self.cluster).await?;
@@ -258,7 +271,8 @@ impl Writes {
         }
         let is_placed = is_first_import && self.is_placing_imports();
         let room = self.reserve_room(demand, sketch, is_placed).await?;
-        let urgency = if (demand.updates > 0 && demand.is_only_marks()) || reserved.is_reservation() {
+        // A forget is work for every worker, and no urgent decision.
+        let urgency = if (demand.updates > 0 && demand.is_only_marks() && !has_forgets) || reserved.is_reservation() {
             Urgency::Flags
         } else if is_of_import {
             Urgency::Import
@@ -404,8 +418,8 @@ impl Writes {
     }
 
     /// How many calls of a write that has been logged are too late for any rule on `recent`.
-    pub fn note_too_late(&self, write: &RecentEnds) -> u64 {
-        let calls = self.latest_call.count_too_late(&self.cluster, write);
+    pub fn note_too_late(&self, write: &RecentEnds, logged: &Logged) -> u64 {
+        let calls = write.count_too_late(&self.cluster, logged.stream_time);
         self.metrics.note_too_late(calls);
         calls
     }

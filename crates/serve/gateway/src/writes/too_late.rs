@@ -1,20 +1,13 @@
 //! Calls that come too late for any rule on `recent`: they count in the window, but ended over an hour before stream time.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-
 use tidewater_model::{Batch, Change, Edge, Fields, RecentCall, Time};
 use tidewater_programs::{Counters, RecentActivity};
 
 use crate::cluster::Cluster;
 
-/// The latest call that this gateway has logged. No superstep may have shown it yet, and it has moved stream time.
-#[derive(Default)]
-pub struct LatestCall(AtomicU32);
-
 /// When the calls of one write stop being recent.
 #[derive(Default)]
 pub struct RecentEnds {
-    latest_call: Time,
     ends: Vec<Time>,
 }
 
@@ -31,7 +24,6 @@ impl RecentEnds {
     pub fn of(is_wanted: bool, calls: impl Iterator<Item = (Edge, Option<Fields>)>) -> Self {
         let mut found = Self::default();
         for (call, fields) in calls.take_while(|_| is_wanted).filter(|(call, _)| call.src != call.dst) {
-            found.latest_call = found.latest_call.max(call.time);
             let lasts = fields.map(|fields| Time::from(fields.duration) + RecentCall::SECONDS);
             found.ends.extend(lasts.map(|lasts| call.time.saturating_add(lasts)));
         }
@@ -43,16 +35,12 @@ impl RecentEnds {
         // Before its first superstep the programs are not known, and the count is made in case.
         cluster.latest().is_none_or(|latest| latest.layout.program(RecentActivity::NAME).is_some())
     }
-}
 
-impl LatestCall {
-    /// Takes note of a write that has been logged, and counts its calls that are too late.
-    pub fn count_too_late(&self, cluster: &Cluster, write: &RecentEnds) -> u64 {
-        let logged = self.0.fetch_max(write.latest_call, Ordering::Relaxed).max(write.latest_call);
-        if write.ends.is_empty() || !RecentEnds::are_wanted(cluster) {
+    /// How many are too late, if their record has left stream time here.
+    pub fn count_too_late(&self, cluster: &Cluster, stream_time: Time) -> u64 {
+        if self.ends.is_empty() || !Self::are_wanted(cluster) {
             return 0;
         }
-        let stream_time = cluster.latest().map_or(0, |latest| latest.value.stream_time.time).max(logged);
-        write.ends.iter().filter(|&&end| end <= stream_time).count() as u64
+        self.ends.iter().filter(|&&end| end <= stream_time).count() as u64
     }
 }

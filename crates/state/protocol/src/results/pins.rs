@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Slot;
-use tidewater_model::{ActivityTotals, Edge, Mark, MarkNote, Rank, Time, VertexId, Weights};
+use tidewater_model::{ActivityTotals, Edge, Forget, Mark, MarkNote, Rank, Time, VertexId, Weights};
 use tidewater_programs::Row;
 
 use super::answer::VertexResult;
@@ -73,6 +73,9 @@ requests! {
         HandsetUsers { handsets: Vec<u64> } -> Option<Vec<Vec<VertexId>>>;
         /// All the marks that it holds.
         NotedMarks { cursor: Cursor } -> Option<Page<NotedMark>>;
+        /// For the first of the callers, as for `Contacts`: a forget that [cannot place](Forget::cannot_place) some of its
+        /// calls. The forgets are in the order of their numbers.
+        Unplaced { callers: Vec<VertexId>, forgets: Vec<Forget> } -> Option<Vec<Option<Option<Forget>>>>;
     }
 }
 

@@ -24,7 +24,7 @@ pub struct WriteOptions<'a> {
 /// Says that a batch is durable, and what has become of its updates.
 #[derive(Clone, Copy, Debug)]
 pub struct Written {
-    /// The answer to the last attempt.
+    /// The answer to the last attempt. Its `imported` includes those of any earlier one.
     pub acknowledgement: BatchAcknowledgement,
     /// Whether the client has sent it more than once. Its `repeats` may then be its own updates, from an earlier attempt.
     pub is_retried: bool,
@@ -75,6 +75,12 @@ impl Client {
         self.post_batch(batch, None, options).await
     }
 
+    /// How many of the calls that this client and its clones have written were [a forgotten
+    /// number's](BatchAcknowledgement::forgotten), and have no effect.
+    pub fn forgotten_calls(&self) -> u64 {
+        self.session.warnings().forgotten()
+    }
+
     pub(crate) async fn write_as(&self, batch: &Batch, part: PartOfImport) -> Result<Position, Error> {
         let options = WriteOptions { take_old_calls: part.take_old_calls, ..WriteOptions::default() };
         Ok(self.post_batch(batch, part.import, options).await?.position)
@@ -90,8 +96,11 @@ impl Client {
         let query = Query { imported: Some(imported).filter(|it| *it != Imported::Refuse), reason };
         let body = Record::Batch(batch.clone()).encode();
         let posting = self.session.post_counted(&path, &query, BINARY, body, ANSWER_LIMIT);
-        let (acknowledgement, attempts): (BatchAcknowledgement, _) = posting.await?;
-        self.session.note_too_late(acknowledgement.too_late_for_rules);
+        let (mut acknowledgement, attempts): (BatchAcknowledgement, _) = posting.await?;
+        if attempts > 1 {
+            acknowledgement.imported += std::mem::take(&mut acknowledgement.imported_repeats);
+        }
+        self.session.warnings().note(&acknowledgement);
         Ok(Written { acknowledgement, is_retried: attempts > 1 })
     }
 }

@@ -163,7 +163,7 @@ fn without_appendix(sequencer: &Sequencer) -> Vec<u8> {
     append(&mut bytes, sequencer);
     let sources = sequencer.sources();
     append(&mut appendix, &(Some(sources.appendix()), Some(sequencer.supply()), Some(sources.file_history())));
-    append(&mut appendix, &sequencer.forgotten());
+    append(&mut appendix, &(sequencer.forgotten(), Some(sources.timeline())));
     assert_eq!(bytes.split_off(bytes.len() - appendix.len()), appendix);
     assert!(Sequencer::decode(bytes.clone()).unwrap().seen().eq(sequencer.seen()));
     bytes

@@ -33,6 +33,10 @@ pub struct Moment {
 impl Moment {
     pub const LATEST: Self = Self { pin: None, wanted: Wanted::LATEST };
 
+    pub fn including(position: u64) -> Self {
+        Self { pin: None, wanted: Wanted::including(position) }
+    }
+
     pub fn wanted(&self) -> Wanted {
         self.wanted
     }
