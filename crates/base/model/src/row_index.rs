@@ -13,13 +13,15 @@ use crate::format::{Format, FormatError};
 use crate::hash::{Digest, mix_all};
 use crate::{Edge, Fields, Source, Time};
 
-const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 2 };
-/// The same, with no row's [`Contents`] known.
+const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 3 };
+/// The same without the byte after its time, and without fingerprints.
+const SECOND_LEAF: Format = LEAF.at_version(2);
+/// Likewise, with no row's [`Contents`] known.
 const FIRST_LEAF: Format = LEAF.at_version(1);
 const BRANCH: Format = Format { name: "branch of a file's index", tag: *b"TWib", version: 1 };
 
 const ENTRY_BYTES: usize = size_of::<u128>() + size_of::<u32>();
-/// Those of an entry's last word that are its row's number. The others are its contents.
+/// Those of an entry's last word that are its row's number. The others are the summary of its contents.
 const ROW_BITS: u32 = IndexRun::ROWS.ilog2();
 
 /// The index of [`IndexRun::ROWS`] consecutive rows of a file, or of fewer at its end.
@@ -54,37 +56,58 @@ pub struct IndexEntry {
     pub contents: Contents,
 }
 
-/// Eleven bits of a call's weight or fields. A call with fields has the weight 1, so it never needs both.
+/// A call's weight or fields. A call with fields has the weight 1, so it never needs both.
 ///
-/// They are stored, so the way in which they are made must never change.
+/// The low eleven bits are a summary, which is all that earlier releases kept. The others are a fingerprint: the weight
+/// itself, a hash of the fields, or 0 if it is not known. They are stored, so the way in which they are made must never change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Contents(pub u16);
+pub struct Contents(pub u64);
 
 impl Contents {
-    /// Of an entry that an earlier release made.
+    /// Of an entry that the first releases made.
     pub const UNKNOWN: Self = Self(0);
-    /// Smaller values are weights, and the others are hashes of fields.
+    const SUMMARY_BITS: u32 = u32::BITS - ROW_BITS;
+    /// Smaller summaries are weights, and the others are hashes of fields.
     const FIRST_HASH: u16 = 1 << 10;
 
     /// Those of a call.
     #[inline]
     pub fn of(weight: u32, fields: Option<Fields>) -> Self {
         let Some(Fields { duration, kind, is_answered, imei, cell }) = fields else {
-            return Self(1 + (weight.wrapping_sub(1) % u32::from(Self::FIRST_HASH - 1)) as u16);
+            return Self::new(1 + (weight.wrapping_sub(1) % u32::from(Self::FIRST_HASH - 1)) as u16, weight.into());
         };
-        // No two durations that are under 17 minutes apart have one hash.
-        let others = mix_all([(kind as u64) << 8 | u64::from(is_answered), imei, cell]) as u16;
-        Self(Self::FIRST_HASH + others.wrapping_add(duration) % Self::FIRST_HASH)
+        // No two durations that are under 17 minutes apart have one summary.
+        let others = mix_all([(kind as u64) << 8 | u64::from(is_answered), imei, cell]);
+        let summary = Self::FIRST_HASH + (others as u16).wrapping_add(duration) % Self::FIRST_HASH;
+        Self::new(summary, mix_all([others, duration.into()]) | 1)
     }
 
     /// Whether the call has fields.
     pub fn has_fields(self) -> bool {
-        self.0 >= Self::FIRST_HASH
+        self.summary() >= Self::FIRST_HASH
     }
 
     /// Those of the same call without its fields.
     pub fn without_fields(self) -> Self {
         if self.has_fields() { Self::of(1, None) } else { self }
+    }
+
+    /// Whether a call with the `other` contents may have these, as far as they are known.
+    pub fn may_equal(self, other: Self) -> bool {
+        self == other || self == Self::new(other.summary(), 0) || self == Self::UNKNOWN
+    }
+
+    fn new(summary: u16, fingerprint: u64) -> Self {
+        Self(fingerprint << Self::SUMMARY_BITS | u64::from(summary))
+    }
+
+    fn summary(self) -> u16 {
+        (self.0 % (1 << Self::SUMMARY_BITS)) as u16
+    }
+
+    /// Those that a small weight with this summary has.
+    fn implied_by(summary: u16) -> Self {
+        Self::new(summary, summary.into())
     }
 }
 
@@ -154,16 +177,24 @@ impl IndexNode {
     /// Its object, and the reference to that. A node is never empty.
     pub fn encode(&self) -> (NodeRef, Bytes) {
         let object = match self {
-            Self::Leaf { latest, entries } => LEAF.seal(size_of::<Time>() + entries.len() * ENTRY_BYTES, |bytes| {
-                bytes.extend(latest.to_le_bytes());
-                for entry in entries {
-                    bytes.extend(entry.key.to_le_bytes());
-                    bytes.extend((u32::from(entry.contents.0) << ROW_BITS | entry.row).to_le_bytes());
-                }
-            }),
+            Self::Leaf { latest, entries } => Self::encode_leaf(*latest, entries),
             Self::Branch(leaves) => BRANCH.encode(leaves),
         };
         (self.reference(&object).expect("a node is not empty"), object)
+    }
+
+    /// Whole contents follow the entries, unless their summaries say it all, as in most files that have no fields.
+    fn encode_leaf(latest: Time, entries: &[IndexEntry]) -> Bytes {
+        let has_contents = entries.iter().any(|it| it.contents != Contents::implied_by(it.contents.summary()));
+        LEAF.seal(size_of::<Time>() + 1 + entries.len() * (ENTRY_BYTES + size_of::<Contents>()), |bytes| {
+            bytes.extend(latest.to_le_bytes());
+            bytes.push(has_contents.into());
+            for entry in entries {
+                bytes.extend(entry.key.to_le_bytes());
+                bytes.extend((u32::from(entry.contents.summary()) << ROW_BITS | entry.row).to_le_bytes());
+            }
+            entries.iter().filter(|_| has_contents).for_each(|entry| bytes.extend(entry.contents.0.to_le_bytes()));
+        })
     }
 
     /// Checks an object and reads it. The reference follows from the object alone.
@@ -173,21 +204,32 @@ impl IndexNode {
             let is_sound = leaves.len() <= Self::LEAVES_MAX && leaves.iter().all(|leaf| leaf.is_leaf);
             (BRANCH, is_sound.then_some(Self::Branch(leaves)))
         } else {
-            let format = if FIRST_LEAF.labels(object) { FIRST_LEAF } else { LEAF };
-            (format, Self::leaf(&format.open(object)?))
+            let earlier = [FIRST_LEAF, SECOND_LEAF].into_iter().find(|format| format.labels(object));
+            let is_earlier = earlier.is_some();
+            (LEAF, Self::leaf(&earlier.unwrap_or(LEAF).open(object)?, is_earlier))
         };
         node.and_then(|node| Some((node.reference(object)?, node))).ok_or(FormatError::Malformed(format.name))
     }
 
-    fn leaf(payload: &[u8]) -> Option<Self> {
-        let (latest, entries) = payload.split_first_chunk()?;
-        let (entries, []) = entries.as_chunks::<ENTRY_BYTES>() else { return None };
-        let entry = |&[key @ .., a, b, c, d]: &[u8; ENTRY_BYTES]| {
+    fn leaf(payload: &[u8], is_earlier: bool) -> Option<Self> {
+        let (latest, rest) = payload.split_first_chunk()?;
+        let (entries, whole) = match rest {
+            _ if is_earlier => (rest, &[][..]),
+            [0, rest @ ..] => (rest, &[][..]),
+            [1, rest @ ..] => rest.split_at(rest.len() / (ENTRY_BYTES + size_of::<Contents>()) * ENTRY_BYTES),
+            _ => return None,
+        };
+        let ((entries, []), (whole, [])) = (entries.as_chunks::<ENTRY_BYTES>(), whole.as_chunks()) else { return None };
+        let entry = |(number, &[key @ .., a, b, c, d]): (usize, &[u8; ENTRY_BYTES])| {
             let word = u32::from_le_bytes([a, b, c, d]);
-            let contents = Contents((word >> ROW_BITS) as u16);
+            let contents = match whole.get(number) {
+                Some(&whole) => Contents(u64::from_le_bytes(whole)),
+                None if is_earlier => Contents::new((word >> ROW_BITS) as u16, 0),
+                None => Contents::implied_by((word >> ROW_BITS) as u16),
+            };
             IndexEntry { key: u128::from_le_bytes(key), row: word % (1 << ROW_BITS), contents }
         };
-        let entries = Vec::from_iter(entries.iter().map(entry));
+        let entries = Vec::from_iter(entries.iter().enumerate().map(entry));
         let is_sound = entries.len() <= Self::ENTRIES_MAX && entries.is_sorted();
         is_sound.then_some(Self::Leaf { latest: Time::from_le_bytes(*latest), entries })
     }
@@ -247,13 +289,30 @@ mod tests {
         assert_eq!(IndexNode::decode(&node.encode().1).unwrap().1, node);
         let first = FIRST_LEAF.seal(0, |bytes| bytes.extend([&[9, 0, 0, 0, 5][..], &[0; 15], &[3, 0, 0, 0]].concat()));
         assert_eq!(IndexNode::decode(&first).unwrap().1, leaf(&[5]));
-        assert_eq!([1, 1023, 1024, u32::MAX].map(|weight| Contents::of(weight, None).0), [1, 1023, 1, 3]);
+        assert_eq!([1, 1023, 1024, u32::MAX].map(|weight| Contents::of(weight, None).summary()), [1, 1023, 1, 3]);
+    }
+
+    #[test]
+    fn any_change_of_a_weight_or_a_field_shows_and_the_second_version_knows_only_summaries() {
+        let fields = |cell| Fields { duration: 60, kind: crate::CallKind::Voice, is_answered: true, imei: 7, cell };
+        let all = (1..3_000).flat_map(|it| [Contents::of(it, None), Contents::of(1, Some(fields(it.into())))]);
+        let entries = Vec::from_iter((0..).zip(all).map(|(row, contents)| IndexEntry { key: 5, row, contents }));
+        for one in &entries {
+            assert_eq!(entries.iter().filter(|other| other.contents.may_equal(one.contents)).count(), 1);
+        }
+        for entries in [entries[..1].to_vec(), entries] {
+            let node = IndexNode::Leaf { latest: 9, entries };
+            assert_eq!(IndexNode::decode(&node.encode().1).unwrap().1, node);
+        }
+        let second = SECOND_LEAF.seal(0, |bytes| bytes.extend([&[9, 0, 0, 0][..], &[0; 16], &[0, 0, 32, 0]].concat()));
+        let IndexNode::Leaf { entries, .. } = IndexNode::decode(&second).unwrap().1 else { panic!("it is a leaf") };
+        assert_eq!([1, 2, 1024].map(|it| entries[0].contents.may_equal(Contents::of(it, None))), [true, false, true]);
     }
 
     #[test]
     fn a_node_keeps_its_layout_and_its_name() {
         let (reference, object) = leaf(&[5]).encode();
-        assert_eq!(*LEAF.open(&object).unwrap(), [&[9, 0, 0, 0, 5][..], &[0; 15], &[3, 0, 0, 0]].concat());
+        assert_eq!(*LEAF.open(&object).unwrap(), [&[9, 0, 0, 0, 0, 5][..], &[0; 15], &[3, 0, 0, 0]].concat());
         let name = reference.name(&Source::new("abc").unwrap());
         assert_eq!(name, format!("0000000009-ba7816bf8f01cfea-{:.32}", Digest::of(&object)));
         assert_eq!([&name, &format!("{name}/..")].map(|name| NodeRef::latest_in_name(name)), [Some(9), None]);
@@ -272,8 +331,8 @@ mod tests {
             leaf(&vec![1; IndexNode::ENTRIES_MAX + 1]).encode().1,
             IndexNode::Branch(vec![branch]).encode().1,
             BRANCH.encode(&Vec::<NodeRef>::new()),
-            LEAF.seal(0, |bytes| bytes.extend([0; 4])),
-            LEAF.seal(0, |bytes| bytes.extend([0; 25])),
+            LEAF.seal(0, |bytes| bytes.extend([0; 5])),
+            LEAF.seal(0, |bytes| bytes.extend([0; 26])),
         ] {
             assert!(IndexNode::decode(&object).is_err());
         }

@@ -89,7 +89,8 @@ impl RunBuilder {
         }
         // A record that is left out as another file's call has been applied all the same, and its id with it.
         if let Some(id) = row.id.filter(|_| omission != Some(Omission::SameId)) {
-            self.ids.push(entry(id));
+            // Contents are compared in the tree of calls, so here they would only take room.
+            self.ids.push(IndexEntry { contents: Contents::UNKNOWN, ..entry(id) });
             self.latest = self.latest.max(row.call.time);
         }
     }

@@ -9,9 +9,7 @@ use tidewater_model::Contents;
 use tidewater_model::hash::mix;
 
 const BUCKETS: usize = 128;
-/// No file has more rows than these can count.
-const ROW_BITS: u32 = 48;
-const NO_ROOM: &str = "cannot use a temporary file, which takes 32 bytes for each row that is compared; set TMPDIR";
+const NO_ROOM: &str = "cannot use a temporary file, which takes 40 bytes for each row that is compared; set TMPDIR";
 
 /// One row of one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,16 +29,15 @@ impl Occurrence {
         Self { key, file, row, detail: 0, contents: Contents::UNKNOWN }
     }
 
-    fn to_bytes(self) -> [[u8; 16]; 2] {
-        let low = u64::from(self.contents.0) << ROW_BITS | self.row;
-        let rest = u128::from(self.file) << 96 | u128::from(self.detail) << 64 | u128::from(low);
-        [self.key, rest].map(u128::to_le_bytes)
+    fn to_bytes(self) -> [[u8; 8]; 5] {
+        let file_and_detail = u64::from(self.file) << 32 | u64::from(self.detail);
+        [(self.key >> 64) as u64, self.key as u64, file_and_detail, self.row, self.contents.0].map(u64::to_le_bytes)
     }
 
-    fn from_bytes(bytes: [[u8; 16]; 2]) -> Self {
-        let [key, rest] = bytes.map(u128::from_le_bytes);
-        let (row, contents) = (rest as u64 % (1 << ROW_BITS), Contents((rest >> ROW_BITS) as u16));
-        Self { key, file: (rest >> 96) as u32, detail: (rest >> 64) as u32, row, contents }
+    fn from_bytes(bytes: [[u8; 8]; 5]) -> Self {
+        let [high, low, file_and_detail, row, contents] = bytes.map(u64::from_le_bytes);
+        let (key, contents) = (u128::from(high) << 64 | u128::from(low), Contents(contents));
+        Self { key, file: (file_and_detail >> 32) as u32, detail: file_and_detail as u32, row, contents }
     }
 }
 
@@ -113,7 +110,7 @@ impl Bucket {
             let mut file = BufReader::with_capacity(1 << 20, file);
             self.held.reserve_exact(self.spilled_count);
             for _ in 0..self.spilled_count {
-                let mut bytes = [[0; 16]; 2];
+                let mut bytes = [[0; 8]; 5];
                 file.read_exact(bytes.as_flattened_mut())?;
                 self.held.push(Occurrence::from_bytes(bytes));
             }
@@ -133,7 +130,7 @@ mod tests {
             file,
             row: key + 1,
             detail: 7,
-            contents: Contents(2047),
+            contents: Contents(u64::MAX),
         };
         let mut sorter = Sorter::holding(3 * BUCKETS);
         for (file, keys) in [(2, 900..2_000), (1, 0..1_000)] {

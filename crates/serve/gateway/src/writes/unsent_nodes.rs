@@ -21,7 +21,7 @@ use crate::wall_clock::unix_time;
 
 const REQUESTS_AT_ONCE: usize = 32;
 /// The entries of a call and of its id, with their share of the branches.
-const INDEX_BYTES_PER_ROW_MAX: u64 = 41;
+const INDEX_BYTES_PER_ROW_MAX: u64 = 49;
 /// A younger marker's node may still be on its way to the store.
 const STORING_SECONDS_MAX: Time = 600;
 

@@ -97,12 +97,10 @@ impl Files<'_> {
         row: &Occurrence,
         found: &mut Comparison,
     ) {
-        let any = |is_alike: &dyn Fn(Contents) -> bool| {
-            twins.clone().into_iter().any(|twin| twin.contents == Contents::UNKNOWN || is_alike(twin.contents))
-        };
-        if !any(&|twin| twin.without_fields() == row.contents.without_fields()) {
+        let any = |is_alike: &dyn Fn(Contents) -> bool| twins.clone().into_iter().any(|twin| is_alike(twin.contents));
+        if !any(&|twin| twin.without_fields().may_equal(row.contents.without_fields())) {
             tally(&mut found.other_weights, self.target_number(row), holder, row.row);
-        } else if row.contents.has_fields() && !any(&|twin| twin == row.contents) {
+        } else if row.contents.has_fields() && !any(&|twin| twin.may_equal(row.contents)) {
             tally(&mut found.other_fields, self.target_number(row), holder, row.row);
         }
     }
