@@ -21,6 +21,7 @@ mod read_again;
 mod record;
 mod row_index;
 mod source_change;
+mod strays;
 pub mod time_jump;
 mod undo;
 mod update;
@@ -43,6 +44,7 @@ pub use read_again::{FINGERPRINT_HASH_BITS, ReadAgain};
 pub use record::{Attributed, BulkChunk, Record};
 pub use row_index::{Contents, IndexEntry, IndexNode, IndexRun, NodeRef};
 pub use source_change::{RESERVED_IDS_MAX, RESERVED_PREFIX, SourceChange, reserved_ids};
+pub use strays::{CallTimes, TELLING_CALLS_MIN, Tail};
 pub use time_jump::{Dating, Sender, TimeBasis};
 pub use undo::{Undo, UndoneFile};
 pub use update::{

@@ -262,6 +262,49 @@ async fn a_stray_row_of_a_file_ends_no_replay_unless_it_is_imported_by_itself() 
 }
 
 #[tokio::test]
+async fn no_stray_date_takes_a_replay_on_by_over_a_window_but_a_file_may() {
+    let (cluster, right) = (start(&OPTIONS[..2]).await, week());
+    let (stray, scattered) = (START + 40 * DAY, (1..30).map(|days| START + WEEK + days * DAY));
+    send(&cluster, Way::Batches, 1, &[&right[..], &[stray]].concat()).await.unwrap_err();
+    send(&cluster, Way::Batches, 1, &right).await.unwrap();
+    let among_others = Vec::from_iter(right.iter().copied().chain(scattered));
+    for (way, times) in [(Way::Batches, &[stray][..]), (Way::Chunk, &[stray; 20]), (Way::Batches, &among_others)] {
+        let said = send(&cluster, way, 2, times).await.unwrap_err();
+        assert!(said.contains("would end every call of the replay"), "{said}");
+    }
+    assert_eq!(edges(&cluster).await.len() as u64, CALLS);
+    send(&cluster, Way::Batches, 3, &[START + WEEK + 3 * DAY]).await.unwrap();
+    send(&cluster, Way::File, 4, &[stray]).await.unwrap();
+    send(&cluster, Way::Batches, 5, &[stray + 1]).await.unwrap();
+    assert_eq!(edges(&cluster).await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_files_stray_rows_end_no_replay_though_no_gap_of_a_window_sets_them_off() {
+    let cluster = start(&OPTIONS[..2]).await;
+    let scattered = week().into_iter().chain((1..10).map(|days| START + WEEK + days * DAY));
+    let next_hour = (1..=100).map(|second| START + WEEK + second).chain([START + WEEK + 6 * DAY]);
+    for (callee, times, kept) in [(1, Vec::from_iter(scattered), CALLS), (2, Vec::from_iter(next_hour), 100)] {
+        let said = send(&cluster, Way::File, callee, &times).await.unwrap_err();
+        assert!(said.contains("would end every call of the replay"), "{said}");
+        assert_eq!(calls_to(&cluster, callee).await, kept);
+    }
+}
+
+#[tokio::test]
+async fn one_row_of_today_shuts_no_history_out_and_an_undo_frees_the_window() {
+    let cluster = start(&OPTIONS).await;
+    let said = send(&cluster, Way::File, 1, &[&week()[..], &[now()]].concat()).await.unwrap_err();
+    assert!(said.contains("only 1 are not") && said.contains("--before"), "{said}");
+    send(&cluster, Way::File, 2, &[now()]).await.unwrap();
+    assert!(run(&cluster, &advice(&said)).unwrap_err().contains("cannot go back"));
+    run(&cluster, &["imports", "undo", "calls-2"]).unwrap();
+    follow_advice(&cluster, &said);
+    send(&cluster, Way::File, 3, &week()).await.unwrap();
+    assert_eq!(calls_to(&cluster, 3).await, CALLS);
+}
+
+#[tokio::test]
 async fn a_replay_that_catches_up_goes_on_with_live_calls_by_itself() {
     let cluster = start(&OPTIONS[..2]).await;
     for (callee, days) in (1..).zip([40, 20, 11, 5, 0]) {

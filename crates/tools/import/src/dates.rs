@@ -3,20 +3,17 @@
 //! A file is known by its good rows, and must stay the same file as the window moves. So a row that is too old is a good
 //! row, which is sent as no call. One that is dated after the window's end is a bad row, and stays one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
-use tidewater_model::{Bounds, OutOfBounds, Time, Window, date};
+use tidewater_model::{Bounds, CallTimes, OutOfBounds, TELLING_CALLS_MIN, Tail, Time, Window, date};
 use tidewater_records::TimeFormat;
 
 use super::file::{CheckedFile, EarlyRows};
 use super::known::KnownFiles;
 use super::search::{Findings, Probes};
-
-/// A window with fewer calls than this shows nothing about where the last one should end.
-const TELLING_CALLS_MIN: u64 = 100;
 
 /// Reads a time on the command line.
 pub fn parse_time(text: &str) -> Result<Time, &'static str> {
@@ -48,8 +45,9 @@ pub fn describe_early(files: &[CheckedFile], explain: impl Fn(Time) -> String) -
     Some(format!("{}: {place}: this row{others} is {}", file.path().display(), explain(latest)))
 }
 
-/// Fails if the files have old rows that the cluster has not had, and no other calls.
+/// Fails if the files have old rows that the cluster has not had, and no other calls, or only a few strays.
 pub fn ensure_not_all_old(files: &[CheckedFile], known: &KnownFiles, bounds: Bounds) -> Result<()> {
+    ensure_more_than_strays(files, bounds)?;
     let unsent = files.iter().filter(|file| !known.has_applied(file)).filter_map(|file| file.summary().old);
     if files.iter().all(|file| file.summary().counted_rows() == 0)
         && let Some((rows, latest)) = unsent.reduce(|one, other| (one.0 + other.0, one.1.max(other.1)))
@@ -65,6 +63,30 @@ pub fn ensure_not_all_old(files: &[CheckedFile], known: &KnownFiles, bounds: Bou
         }
     }
     Ok(())
+}
+
+/// Strays that came alone would keep the window from going back to the others. A file that has grown is not doubted, since
+/// its old rows came in their time.
+fn ensure_more_than_strays(files: &[CheckedFile], bounds: Bounds) -> Result<()> {
+    let sum = |count: fn(&CheckedFile) -> u64| files.iter().map(count).sum::<u64>();
+    let (kept, old) = (sum(|file| file.summary().counted_rows()), sum(|file| file.summary().old_rows()));
+    if kept == 0 || 10 * kept > old || files.iter().any(|file| !file.findings().versions.is_empty()) {
+        return Ok(());
+    }
+    let times = call_times(files, bounds.window, bounds.time_max())?;
+    let after_gap = |tail: &Tail| tail.follows_a_gap && tail.calls <= kept;
+    let stray = times.tails(None, 0).filter(after_gap).last().or_else(|| times.thin_tail(None, 0));
+    let is_left_out =
+        |tail: &Tail| tail.calls >= kept && bounds.until.saturating_sub(tail.from) >= bounds.window.length();
+    let Some(Tail { from, first, .. }) = stray.filter(is_left_out) else { return Ok(()) };
+    bail!(
+        "{} calls are older than the window, and only {} are not, whose dates may be wrong. If they are right, import those \
+         as a file of their own. Otherwise leave them out with `--before {}`. The latest of the others is {}",
+        HumanCount(old),
+        HumanCount(kept),
+        date(first),
+        bounds.explain(OutOfBounds::Old, from)
+    )
 }
 
 /// A window that ended at the latest row would have under half of the calls that it has at its fullest.
@@ -86,47 +108,42 @@ impl fmt::Display for DoubtfulEnd {
     }
 }
 
-/// For each stretch of `grain` seconds up to `time_max`: how many rows it has, and the latest of their times.
-fn count_by_time(files: &[CheckedFile], grain: Time, time_max: Time) -> Result<BTreeMap<Time, (u64, Time)>> {
-    let mut grains = BTreeMap::<Time, (u64, Time)>::new();
+/// The times of the rows up to `time_max`.
+fn call_times(files: &[CheckedFile], window: Window, time_max: Time) -> Result<CallTimes> {
+    let mut times = CallTimes::new(window);
     for file in files {
         file.read_batches(|batch| {
-            for time in batch.iter().map(|row| row.call.time).filter(|&time| time <= time_max) {
-                let (rows, latest) = grains.entry(time / grain).or_default();
-                (*rows, *latest) = (*rows + 1, time.max(*latest));
-            }
+            batch.iter().map(|row| row.call.time).filter(|&time| time <= time_max).for_each(|time| times.add(time));
             Ok(())
         })?;
     }
-    Ok(grains)
+    Ok(times)
 }
 
-/// Where a replay that was given no end must stop, if a few of these rows are dated over a window after all the others
-/// and the cluster's `edges`. They would end every call of it.
+/// Where a replay that was given no end must stop, if a few of these rows are dated long after all the others and the
+/// cluster's `edges`. They would end all of its calls, or most.
 pub fn end_before_strays(files: &[CheckedFile], bounds: Bounds, edges: u64) -> Result<Option<Time>> {
-    let (window, times) = (bounds.window.length(), || files.iter().filter_map(|file| file.summary().times));
-    let mut reached = times().map(|(earliest, _)| earliest).min().unwrap_or(0).max(bounds.stream_time);
-    let may_skip_a_window = times().any(|(_, latest)| latest.saturating_sub(reached) > window);
-    if !(bounds.take_old_calls && bounds.is_now && may_skip_a_window) {
+    let (window, spans) = (bounds.window.length(), || files.iter().filter_map(|file| file.summary().times));
+    let reached = spans().map(|(earliest, _)| earliest).min().unwrap_or(0).max(bounds.stream_time);
+    let harmless = if edges >= TELLING_CALLS_MIN { window / 2 } else { window };
+    if !(bounds.take_old_calls && bounds.is_now && spans().any(|(_, latest)| latest.saturating_sub(reached) > harmless))
+    {
         return Ok(None);
     }
-    let (mut before, mut after) = (0, files.iter().map(|file| file.summary().rows).sum::<u64>());
-    for (rows, latest) in count_by_time(files, window.div_ceil(100), Time::MAX)?.into_values() {
+    let (times, stream_time) = (call_times(files, bounds.window, Time::MAX)?, Some(reached));
+    let is_stray = |&Tail { first, follows_a_gap, calls, others, .. }: &Tail| {
         // A history may have gaps, so only one that leads to the present is doubted without many calls against it.
-        let is_live = bounds.until.saturating_sub(latest) < window;
-        let are_few = after < before && (is_live || before + edges >= TELLING_CALLS_MIN.max(10 * after));
-        if latest.saturating_sub(reached) > window && are_few {
-            return Ok(Some(reached));
-        }
-        (before, after, reached) = (before + rows, after - rows, reached.max(latest));
-    }
-    Ok(None)
+        let is_live = bounds.until.saturating_sub(first) < window;
+        follows_a_gap && calls < others && (is_live || others + edges >= TELLING_CALLS_MIN.max(10 * calls))
+    };
+    let thin = times.thin_tail(Some(bounds.stream_time), edges);
+    Ok(times.tails(stream_time, edges).find(is_stray).into_iter().chain(thin).map(|tail| tail.from).min())
 }
 
 /// What to say of a row at this time, which is after that `end` of a replay.
 pub fn explain_stray(time: Time, end: Time) -> String {
     format!(
-        "dated {}, and would end every call of the replay that reaches {}. If that date is right, import the other rows \
+        "dated {}, and would end every call of the replay that reaches {}, or most. If that date is right, import the other rows \
          first, and then such rows as a file of their own",
         date(time),
         date(end)
@@ -135,12 +152,7 @@ pub fn explain_stray(time: Time, end: Time) -> String {
 
 /// The latest time up to `time_max` that a row has, and whether a few wrong dates may be what has taken it there.
 pub fn latest_row(files: &[CheckedFile], window: Window, time_max: Time) -> Result<(Time, Option<DoubtfulEnd>)> {
-    let grain = window.length().div_ceil(100);
-    let grains = count_by_time(files, grain, time_max)?;
-    let rows_up_to = |end: Time| -> u64 {
-        grains.range(end.saturating_sub(window.length()) / grain..=end / grain).map(|(_, (rows, _))| rows).sum()
-    };
-    let windows = Vec::from_iter(grains.values().map(|&(_, end)| (rows_up_to(end), end)));
+    let windows = call_times(files, window, time_max)?.windows();
     let (&latest, &fullest) = windows.last().zip(windows.iter().max()).context("no row has a time")?;
     let is_doubtful = fullest.0 >= TELLING_CALLS_MIN && 2 * latest.0 < fullest.0;
     Ok((latest.1, is_doubtful.then_some(DoubtfulEnd { latest, fullest })))

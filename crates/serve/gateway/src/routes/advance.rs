@@ -1,5 +1,6 @@
 //! An operator's word on where the window ends.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,6 +9,7 @@ use axum::{Extension, Json};
 use tidewater_api::{Advance, Advanced};
 use tidewater_cluster::control::Control;
 use tidewater_model::Until;
+use tidewater_protocol::sources::Sources;
 
 use crate::cluster::Cluster;
 use crate::cluster::orders::order_in_time;
@@ -20,8 +22,8 @@ use crate::writes::Writes;
 
 /// Move the end of the window
 ///
-/// Calls are then taken up to there, and older ones than the window are refused. Once the cluster has had a call, the end
-/// can only be raised. `now` also says that the clocks are right, which a cluster doubts after a long stop of every
+/// Calls are then taken up to there, and older ones than the window are refused. Once the cluster has a call that was not
+/// undone, the end can only be raised. `now` also says that the clocks are right, which a cluster doubts after a long stop of every
 /// machine, or the restore of an old backup. If they are wrong after all, the next call without a time empties the graph.
 #[utoipa::path(post, path = "/v1/admin/advance", tag = "Administration", request_body = Advance,
     responses((status = OK, description = "Where the window now ends", body = Advanced)),
@@ -51,6 +53,9 @@ pub async fn advance(
     };
     let mut position = None;
     if has_window {
+        if until != Until::Now {
+            free_window_if_empty(&cluster, &control).await?;
+        }
         order_in_time(reader.advance(&control, until)).await?.map_err(|why| refuse(&why))?;
         if forget_leaps {
             order_in_time(control.forget_leaps()).await?;
@@ -58,6 +63,19 @@ pub async fn advance(
         position = writes.release_waiting_calls(time).await?;
     }
     Ok(Json(Advanced { until: time, is_now: until == Until::Now, position }))
+}
+
+/// If all of a cluster's calls have been undone, its window may go anywhere again, as if it had never had them.
+pub(super) async fn free_window_if_empty(cluster: &Cluster, control: &Control) -> Result<(), Refusal> {
+    let is_emptied = |sources: &Sources| {
+        let files = sources.file_standings();
+        sources.timeline().latest().is_none() && !files.is_empty() && files.iter().all(|it| it.file.is_undone())
+    };
+    let outcomes = cluster.outcomes().await?;
+    if outcomes.stream_time() == 0 && outcomes.look(cluster.confirmed_end().await?, is_emptied).await?.1 {
+        order_in_time(control.change_window_end(|end| Ok::<_, Infallible>(end.emptied()))).await?.ok();
+    }
+    Ok(())
 }
 
 /// What answers at the path of an order that this one has replaced.

@@ -60,7 +60,7 @@ pub async fn store_chunk(
     let _permit = writes.chunks.begin_check().await;
     let (clock, object) = (cluster.clock().await?, body.bytes.clone());
     let generation = cluster.writer(START_WAIT).await?.chunk_generation();
-    let (now, dating) = (cluster.likely_time()?, Dating::now(&cluster, true));
+    let (now, dating) = (cluster.likely_time()?, Dating::now(&cluster, true).await?);
     let (sketch_key, began) = (writes.sketch_key(), Instant::now());
     let (stored, description) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
@@ -106,7 +106,7 @@ pub async fn log_chunk(
     writer.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
-    let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, take_old_calls));
+    let (copy, now, dating) = (object.clone(), cluster.likely_time()?, Dating::now(&cluster, take_old_calls).await?);
     // It was stored as if old calls were taken, and perhaps before the window's end was set.
     let recalled = writes.chunks.recall(&chunk, sketch_key).filter(|it| take_old_calls && it.dates.has_end_of(dating));
     let Description { mut chunk, ends, call_records, recent_ends, dates, .. } = match recalled {
@@ -117,7 +117,7 @@ pub async fn log_chunk(
     let intent = intent_of_chunk(&caller, &chunk);
     dates.admit(&cluster, &intent).await?;
     if import.is_none() {
-        dates.ensure_no_replay_ends(&cluster).await?;
+        dates.ensure_no_replay_ends(&cluster, &intent).await?;
     }
     let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, sketch_key);
     let mut write = write.with_rows(&ends, call_records);

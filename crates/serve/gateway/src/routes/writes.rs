@@ -66,7 +66,7 @@ pub async fn updates(
     let (parse, clock, bytes) = (parser_for(&media_type(&headers))?, cluster.clock().await?, body.bytes.clone());
     let (token, is_feed) = (caller.name.clone(), caller.is_feed);
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
-    let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, take_old_calls));
+    let (now, dating) = (cluster.likely_time(), Dating::now(&cluster, take_old_calls).await?);
     let runs_recent = RecentEnds::are_wanted(&cluster);
     let forgetting = forgetting(&cluster);
     let prepare = move || {
@@ -96,7 +96,7 @@ pub async fn updates(
     forgets.admit(&cluster, &pins, &caller.account, write.intent()).await?;
     // An import's rows come in any order.
     if import.is_none() {
-        dates.ensure_no_replay_ends(&cluster).await?;
+        dates.ensure_no_replay_ends(&cluster, write.intent()).await?;
     }
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let mut admitted = writes.admit(&caller, kind, write).await?;

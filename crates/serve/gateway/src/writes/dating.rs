@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_frontend::{Dates, Wanted};
-use tidewater_model::{Batch, Bounds, Change, Edge, OutOfBounds, Time, date};
+use tidewater_model::{Batch, Bounds, CallTimes, Change, Edge, OutOfBounds, TELLING_CALLS_MIN, Tail, Time, date};
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::sources::Intent;
+use tidewater_protocol::sources::{Intent, Sources};
 use tokio::time::timeout;
 
 use crate::cluster::orders::in_time;
@@ -32,9 +32,10 @@ pub struct CallDates {
     pub late: u64,
     /// Those that are out of bounds in the same way as the first that is.
     refused: Option<Refused>,
-    /// The latest time of those that have left the window by its end, and the earliest of the others.
-    latest_history: Option<Time>,
-    earliest_current: Option<Time>,
+    /// Whether any counts at the window's end.
+    has_current: bool,
+    /// Those that are within bounds, in what may be a replay that was given no end.
+    replayed: Option<CallTimes>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,9 +49,16 @@ struct Refused {
 
 impl Dating {
     /// The cluster must have started. With `take_old_calls`, no call is refused for being old.
-    pub fn now(cluster: &Cluster, take_old_calls: bool) -> Self {
-        let dates = cluster.connected().and_then(|reader| reader.dates());
-        Self { has_window: cluster.window().is_some(), dates, take_old_calls }
+    pub async fn now(cluster: &Cluster, take_old_calls: bool) -> Result<Self, Refusal> {
+        let outcomes = cluster.outcomes().await?;
+        let mut dates = cluster.connected().and_then(|reader| reader.dates());
+        // The last superstep may lack an import, or have one that has been undone.
+        if let Some(Dates { bounds, .. }) = &mut dates
+            && cluster.latest().is_none_or(|latest| latest.stamp.cutoff <= outcomes.position())
+        {
+            bounds.stream_time = outcomes.stream_time().min(bounds.stream_time.max(bounds.time_max()));
+        }
+        Ok(Self { has_window: cluster.window().is_some(), dates, take_old_calls })
     }
 
     pub fn judge_batch(self, batch: &Batch) -> CallDates {
@@ -65,7 +73,8 @@ impl Dating {
         let mut calls = calls.filter(|(_, call)| call.src != call.dst).peekable();
         let has_calls = self.has_window && calls.peek().is_some();
         let (mut late, mut has_newer, mut refused) = (0, false, None);
-        let (mut latest_history, mut earliest_current) = (None, None);
+        let mut has_current = false;
+        let mut replayed = self.dates.filter(|it| it.may_be_replaying()).map(|it| CallTimes::new(it.bounds.window));
         if let Some(Dates { mut bounds, .. }) = self.dates {
             bounds.take_old_calls |= self.take_old_calls;
             for (row, call @ Edge { src, time, .. }) in calls {
@@ -73,11 +82,8 @@ impl Dating {
                 has_newer |= verdict != Err(OutOfBounds::Old);
                 let Err(why) = verdict else {
                     late += u64::from(!bounds.window.counts(src, time, bounds.stream_time));
-                    if bounds.window.counts(src, time, bounds.until) {
-                        earliest_current = Some(earliest_current.map_or(time, |earliest| time.min(earliest)));
-                    } else {
-                        latest_history = latest_history.max(Some(time));
-                    }
+                    has_current |= bounds.window.counts(src, time, bounds.until);
+                    replayed.iter_mut().for_each(|times| times.add(time));
                     continue;
                 };
                 let so_far =
@@ -87,7 +93,7 @@ impl Dating {
                 }
             }
         }
-        CallDates { dating: self, has_calls, has_newer, late, refused, latest_history, earliest_current }
+        CallDates { dating: self, has_calls, has_newer, late, refused, has_current, replayed }
     }
 }
 
@@ -132,27 +138,42 @@ impl CallDates {
         if repeats == intent.id_count() { Ok(()) } else { Err(refusal()) }
     }
 
-    /// Refuses a stream's calls that would end a replay: they count at the present, and it is over a window behind them.
-    pub async fn ensure_no_replay_ends(&self, cluster: &Cluster) -> Result<(), Refusal> {
-        let (Some(dates), Some(current)) = (self.dating.dates, self.earliest_current) else { return Ok(()) };
-        let reached = |stream_time| self.latest_history.max(dates.bounds.has_calls.then_some(stream_time));
-        let left_behind =
-            |stream_time| reached(stream_time).filter(|it| current.saturating_sub(*it) > dates.bounds.window.length());
-        if !dates.may_be_replaying() || left_behind(dates.bounds.stream_time).is_none() {
+    /// Refuses a stream's calls that would end every call of a replay, by taking it on by over a window.
+    pub async fn ensure_no_replay_ends(&self, cluster: &Cluster, intent: &Intent) -> Result<(), Refusal> {
+        let (Some(Dates { bounds, .. }), Some(times)) = (self.dating.dates, &self.replayed) else { return Ok(()) };
+        let find_stray = |stream_time, edges| {
+            let is_stray = |&Tail { first, follows_a_gap, calls, counting, .. }: &Tail| {
+                let is_live = bounds.until.saturating_sub(first) < bounds.window.length() + bounds.window.step();
+                follows_a_gap && ((is_live && self.has_current) || (counting >= TELLING_CALLS_MIN && calls < counting))
+            };
+            let thin =
+                times.thin_tail(stream_time, edges).filter(|tail| tail.last - tail.from > bounds.window.length());
+            times.tails(stream_time, edges).find(is_stray).or(thin)
+        };
+        let (outcomes, latest) = (cluster.outcomes().await?, |sources: &Sources| sources.timeline().latest());
+        outcomes.await_current().await?;
+        let (_, stream_time) = outcomes.look(0, latest).await?;
+        let may_leap = |tail: Tail| tail.last - tail.from > bounds.window.length();
+        if !times.tails(stream_time, 0).any(may_leap) || find_stray(stream_time, u32::MAX.into()).is_none() {
             return Ok(());
         }
-        // The replay may have come further than the last superstep, or an operator may just have ended it.
-        let (reader, min_cutoff) = (cluster.reader(START_WAIT).await?, cluster.confirmed_end().await?);
+        // Another gateway may just have taken the replay further, or an operator may have ended it.
+        let look = |sources: &Sources| (latest(sources), sources.repeats_in(intent) == intent.id_count());
+        let (min_cutoff, (stream_time, is_retry)) = outcomes.look(cluster.confirmed_end().await?, look).await?;
+        let reader = cluster.reader(START_WAIT).await?;
         let wanted = reader.with_common_floor(Wanted { min_superstep: 0, min_cutoff, wait: START_WAIT }).await?;
-        let stream_time = reader.summary(wanted).await?.value.stream_time.time;
-        let is_ended = reader.dates().is_some_and(|it| it.bounds.has_calls && !it.may_be_replaying());
-        let Some(reached) = left_behind(stream_time).filter(|_| !is_ended) else { return Ok(()) };
+        if is_retry || reader.dates().is_some_and(|it| it.bounds.has_calls && !it.may_be_replaying()) {
+            return Ok(());
+        }
+        let edges = reader.summary(wanted).await?.value.edges();
+        let Some(Tail { from, last, .. }) = find_stray(stream_time, edges) else { return Ok(()) };
         // It names no row, or a feed would give the call up.
         let detail = format!(
             "a call dated {} would end every call of the replay that has reached {}, and all that is still to come of it \
-             would count for nothing. If the replay is over, run `tidewater advance now`. Nothing of this batch was applied",
-            date(current),
-            date(reached)
+             would count for nothing. If the date is right, send the earlier calls first. Then import the next ones as a \
+             file, or end this check with `tidewater advance now`. Nothing of this batch was applied",
+            date(last),
+            date(from)
         );
         Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
     }
@@ -160,7 +181,7 @@ impl CallDates {
     /// To be called last before the write is logged, since a cluster's first calls keep its window from going back.
     pub async fn commit(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let Some(dates) = self.dating.dates.filter(|_| self.has_calls) else { return Ok(()) };
-        let committing = cluster.reader(START_WAIT).await?.commit_to(dates, self.earliest_current.is_none());
+        let committing = cluster.reader(START_WAIT).await?.commit_to(dates, !self.has_current);
         if in_time(committing).await? { Ok(()) } else { Err(moved()) }
     }
 }

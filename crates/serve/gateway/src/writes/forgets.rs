@@ -9,6 +9,7 @@ use tidewater_frontend::{Pin, ReadError};
 use tidewater_model::{
     Activity, ActivityContents, Batch, Change, Forget, Forgetting, Position, Time, Until, VertexId, Window, date,
 };
+use tidewater_protocol::control::ControlState;
 use tidewater_protocol::memory::forgotten_max;
 use tidewater_protocol::sources::{Intent, Sources};
 
@@ -26,8 +27,11 @@ const CONTACTS_AT_ONCE: usize = 100_000;
 
 /// What dates a forget in this cluster. `None` while the end of its window is not known.
 pub fn forgetting(cluster: &Cluster) -> Option<Forgetting> {
-    let Some(_) = cluster.window() else { return Some(Forgetting::ByClock) };
-    let until = cluster.connected()?.control().read(|state| state.window_end())?.until;
+    let until = |state: &ControlState| match state.cluster_settings()?.window {
+        Some(_) => Some(state.window_end()?.until),
+        None => Some(Until::Now),
+    };
+    let until = cluster.connected()?.control().read(until)?;
     Some(if until == Until::Now { Forgetting::ByClock } else { Forgetting::ByCalls })
 }
 

@@ -48,6 +48,11 @@ impl WindowEnd {
         Self { until, has_calls: !is_empty || stream.waiting.is_some() }
     }
 
+    /// What it is once all calls have been undone.
+    pub fn emptied(self) -> Self {
+        Self { until: if self.until == Until::NowOnceReplayed { Until::Now } else { self.until }, has_calls: false }
+    }
+
     /// Where it is after an operator's order.
     pub fn advanced(self, to: Until, present: Time) -> Result<Self, AdvanceError> {
         let back = AdvanceError::Back { from: self.until, to };

@@ -60,7 +60,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
     };
     let stop = stop_requested()?;
     eprintln!("Starting a cluster on this machine.");
-    let mut scratch = Scratch::start(&cluster)?;
+    let mut scratch = Scratch::start(&cluster.replaying())?;
     let work = async {
         let ((gateways, client), listing) = (scratch.ready().await?, scratch.listing());
         let (session, is_loading) = (Session::new(client.clone(), Some(listing)), Cell::new(true));

@@ -39,15 +39,23 @@ pub struct Options {
 impl Options {
     /// These options with `programs`, unless they, the environment or a settings file may say what to compute.
     pub fn with_programs_unless_chosen(&self, programs: &str) -> Self {
-        let is_given = |name: &str| {
-            std::env::var_os(format!("TIDEWATER_{}", name.to_uppercase())).is_some()
-                || self.flags.iter().any(|flag| flag.as_encoded_bytes().starts_with(format!("--{name}=").as_bytes()))
-        };
         let mut options = self.clone();
-        if !["programs", "model", "config", "restore"].into_iter().any(is_given) {
+        if !["programs", "model", "config", "restore"].into_iter().any(|name| self.is_given(name)) {
             options.flags.push(format!("--programs={programs}").into());
         }
         options
+    }
+
+    /// These options for a cluster that replays history, so that no live call ends its graph.
+    pub fn replaying(&self) -> Self {
+        let mut options = self.clone();
+        options.flags.extend((!self.is_given("take-old-calls")).then(|| "--take-old-calls".into()));
+        options
+    }
+
+    fn is_given(&self, name: &str) -> bool {
+        std::env::var_os(format!("TIDEWATER_{}", name.to_uppercase().replace('-', "_"))).is_some()
+            || self.flags.iter().any(|flag| flag.as_encoded_bytes().starts_with(format!("--{name}").as_bytes()))
     }
 }
 
