@@ -765,6 +765,11 @@ fn lost_shares_are_refilled_with_no_new_epoch_and_no_failed_read() {
 }
 
 #[test]
+fn workers_that_are_starved_along_with_their_coordinators_are_not_given_up() {
+    passes(Scenario::StarvedCluster, 40, &["freezes after starvation", "deaths amid starvation"]);
+}
+
+#[test]
 fn a_loss_is_refilled_during_a_full_run_and_while_the_store_is_down() {
     passes(Scenario::LossesDuringFullRuns, 30, &["refills that were full runs"]);
     passes(Scenario::LossesInAnOutage, 20, &["shares that replacements loaded", "shares that were shared out"]);

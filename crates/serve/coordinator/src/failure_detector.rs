@@ -8,6 +8,7 @@ use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::Heartbeat;
 
 use crate::limits::failure_detector::{GRACE_TIMEOUTS_MAX, MEMORY, SLOW_SUPERSTEP};
+use crate::starvation::Starvation;
 
 /// A displaced run that has been silent for so many failure timeouts is forgotten when its name next changes hands.
 const DISPLACED_TIMEOUTS: u32 = 2;
@@ -20,6 +21,7 @@ pub(crate) struct FailureDetector {
     /// When a worker last turned up that was new, or had been silent.
     last_arrival: Duration,
     last_running: Duration,
+    starvation: Starvation,
     /// How many workers a standby coordinator last said that it hears, and when.
     second_opinion: Option<(usize, Duration)>,
     heard: BTreeMap<String, Heard>,
@@ -64,6 +66,7 @@ impl FailureDetector {
             listening_since: now,
             last_arrival: now,
             last_running: now,
+            starvation: Starvation::default(),
             second_opinion: None,
             heard: BTreeMap::new(),
         }
@@ -137,11 +140,22 @@ impl FailureDetector {
 
     /// Must be called often, so that the coordinator does not take a pause of its own for everyone else's death.
     pub(crate) fn note_running(&mut self, now: Duration) {
-        if now - self.last_running > self.failure_timeout / 4 {
+        if now - self.last_running > self.longest_stall() {
             self.listening_since = now;
         }
         self.last_running = now;
         self.heard.retain(|_, heard| now - heard.at < MEMORY);
+    }
+
+    /// Notes a tick of this coordinator's, and when the next is `due`.
+    pub(crate) fn note_tick(&mut self, now: Duration, due: Duration) {
+        self.starvation.tick(now, due, self.longest_stall());
+    }
+
+    /// How long a silence counts for that began at this time. Every verdict on another node goes by this, and so leaves
+    /// out what this coordinator's own pauses and starvation could explain.
+    pub(crate) fn silence_since(&self, time: Duration, now: Duration) -> Duration {
+        now.saturating_sub(time.max(self.listening_since) + self.starvation.slack(now, self.longest_stall()))
     }
 
     /// The workers that were heard well within the timeout, by name. A machine's workers fall silent a heartbeat apart,
@@ -159,14 +173,19 @@ impl FailureDetector {
         self.heard.get(name).is_some_and(|heard| self.is_recent(heard, now))
     }
 
+    /// Whether a worker has gone unheard for most of the timeout, and not just for as long as starvation could explain.
+    pub(crate) fn is_missed(&self, name: &str, now: Duration) -> bool {
+        let slack = self.starvation.slack(now, self.longest_stall());
+        self.heard.get(name).is_none_or(|heard| now - heard.at >= self.recency(heard) + slack)
+    }
+
     pub(crate) fn was_heard_since(&self, name: &str, time: Duration) -> bool {
         self.heard.get(name).is_some_and(|heard| heard.at >= time)
     }
 
     pub(crate) fn is_silent(&self, name: &str, now: Duration) -> bool {
         let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
-        now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
-            || self.verdict(name) == Some(Verdict::Lost)
+        self.silence_since(last_heard, now) >= self.failure_timeout + grace || self.verdict(name) == Some(Verdict::Lost)
     }
 
     /// It holds until this run of the worker is heard again.
@@ -184,7 +203,7 @@ impl FailureDetector {
     pub(crate) fn is_overdue(&self, name: &str, limit: Duration, now: Duration) -> bool {
         let grace =
             |heard: &Heard| if heard.heartbeat.pace < SLOW_SUPERSTEP { Duration::ZERO } else { self.grace(heard) };
-        self.heard.get(name).is_some_and(|heard| now - heard.at.max(self.listening_since) > limit + grace(heard))
+        self.heard.get(name).is_some_and(|heard| self.silence_since(heard.at, now) > limit + grace(heard))
     }
 
     /// Whether most of a replica's own workers and the spares have only just been started.
@@ -212,7 +231,16 @@ impl FailureDetector {
     }
 
     fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
-        now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
+        now - heard.at < self.recency(heard)
+    }
+
+    fn recency(&self, heard: &Heard) -> Duration {
+        self.failure_timeout * 2 / 3 + self.grace(heard)
+    }
+
+    /// A longer one is a pause of this coordinator's, after which it listens anew.
+    fn longest_stall(&self) -> Duration {
+        self.failure_timeout / 4
     }
 
     /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them

@@ -31,6 +31,7 @@ mod resizing;
 mod roster;
 mod service;
 mod settings;
+mod starvation;
 mod stuck_trials;
 mod time_jump_copier;
 mod undo_points;
@@ -73,7 +74,6 @@ use crate::service::CoordinatorState;
 pub use crate::settings::DateSettings;
 use crate::settings::Policy;
 use crate::stuck_trials::StuckTrials;
-use crate::worker_pool::WorkerPool;
 
 /// A coordinator takes a quarter of its failure timeout without a tick for a pause of its own, after which it starts
 /// its waits again. So that must be a few ticks, or no wait would ever end.
@@ -523,7 +523,7 @@ impl Coordinator {
 
     async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
         loop {
-            (0..self.state.replicas()).for_each(|replica| self.state.with_pool(replica, WorkerPool::note_running));
+            self.state.note_tick(TICK);
             self.host.runtime.sleep(TICK).await;
         }
     }
@@ -553,7 +553,8 @@ impl Coordinator {
             };
             if is_satisfied {
                 last_satisfied = runtime.now();
-            } else if active.is_none() || (runtime.now() - last_satisfied >= patience && backoff.allows(runtime.now()))
+            } else if active.is_none()
+                || (self.state.silence_since(last_satisfied) >= patience && backoff.allows(runtime.now()))
             {
                 tracing::info!(term = term + 1, "taking over as the active coordinator");
                 control

@@ -3,6 +3,7 @@
 //!
 //! The active coordinator keeps a call open to every member, which fails as soon as that process dies. A frozen one is
 //! suspected when its heartbeat is late. A suspect is lost only if peers that do answer cannot reach it either.
+//! Probes that time out prove no more than its silence does, which counts for less on a host that is starved.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -54,6 +55,15 @@ struct Prober<'a> {
     last_freeze: Duration,
 }
 
+/// What the probes of one member have shown.
+enum Outcome {
+    /// It has answered somebody, or no peer confirms that it does not.
+    Reached,
+    /// The call failed before its time was up, which no lack of processor time explains.
+    Refused,
+    TimedOut,
+}
+
 impl Prober<'_> {
     /// Waits until a member's call fails or its heartbeat is late. `None` once this coordinator is no longer active.
     async fn next_suspect<'e>(&self, epoch: &'e Epoch, is_active: impl Fn() -> bool) -> Option<&'e Member> {
@@ -86,9 +96,16 @@ impl Prober<'_> {
         }
         let patience = self.state.heartbeat_hold() * self.patience_factor;
         let beside = Vec::from_iter(epoch.members.iter().filter(|member| member.machine == suspect.machine));
-        let verdicts = join_all(beside.iter().map(|member| self.is_lost(epoch, member, patience))).await;
-        let lost =
-            Vec::from_iter(beside.into_iter().zip(verdicts).filter_map(|(member, is_lost)| is_lost.then_some(member)));
+        let outcomes = join_all(beside.iter().map(|member| self.probe(epoch, member, patience))).await;
+        // Probes wait for the slowest peer. A member may have been heard meanwhile, or this coordinator held up.
+        let is_lost = |(member, outcome): &(&Member, Outcome)| match outcome {
+            Outcome::Reached => false,
+            Outcome::Refused => true,
+            Outcome::TimedOut => {
+                self.state.with_pool(0, |pool, now| pool.detector().is_overdue(&member.name, patience, now))
+            }
+        };
+        let lost = Vec::from_iter(beside.into_iter().zip(outcomes).filter(is_lost).map(|(member, _)| member));
         if lost.is_empty() {
             return;
         }
@@ -105,16 +122,23 @@ impl Prober<'_> {
         self.state.note_unreachable(&lost, !is_freeze);
     }
 
-    async fn is_lost(&self, epoch: &Epoch, member: &Member, patience: Duration) -> bool {
+    async fn probe(&self, epoch: &Epoch, member: &Member, patience: Duration) -> Outcome {
         if member.answers(self.host, patience / 8).await {
-            return false;
+            return Outcome::Reached;
         }
         let beside = Vec::from_iter(epoch.ranks().filter(|&rank| epoch.member(rank).machine == member.machine));
         let parties = if beside.len() < epoch.members.len() { beside } else { Vec::from_iter(epoch.rank_of(member)) };
         let peers = epoch.addresses(epoch.sample(&parties));
         let request = to_worker::Reach { member: member.clone(), limit: patience };
-        let (has_answered, opinions) =
-            futures::join!(member.answers(self.host, patience), ask_all(self.host, &peers, &request, patience * 2));
-        !has_answered && opinions.contains(&Some(false)) && !opinions.contains(&Some(true))
+        let deadline = self.host.runtime.now() + patience;
+        let own = async {
+            match member.answers(self.host, patience).await {
+                true => Outcome::Reached,
+                false if self.host.runtime.now() < deadline => Outcome::Refused,
+                false => Outcome::TimedOut,
+            }
+        };
+        let (own, opinions) = futures::join!(own, ask_all(self.host, &peers, &request, patience * 2));
+        if opinions.contains(&Some(false)) && !opinions.contains(&Some(true)) { own } else { Outcome::Reached }
     }
 }

@@ -247,7 +247,7 @@ impl<'a> Repairer<'a> {
 
     /// These members, and all that have not been heard lately. A machine's workers fall silent a heartbeat apart.
     fn with_missing(&self, members: &[&Member]) -> Vec<Member> {
-        let is_missing = |it: &Member| self.is_absent(it) || !self.pool.detector().is_responsive(&it.name, self.now);
+        let is_missing = |it: &Member| self.is_absent(it) || self.pool.detector().is_missed(&it.name, self.now);
         self.epoch.members.iter().filter(|member| members.contains(member) || is_missing(member)).cloned().collect()
     }
 

@@ -145,6 +145,18 @@ impl CoordinatorState {
         use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
     }
 
+    /// Notes that this coordinator is running, and means to say so again after this long.
+    pub(crate) fn note_tick(&self, interval: Duration) {
+        // A pool that is not in use has the ticks too, or their absence would look like starvation once it is.
+        (0..REPLICAS_MAX).for_each(|replica| self.with_pool(replica, |pool, now| pool.note_tick(now, now + interval)));
+        (0..self.replicas()).for_each(|replica| self.with_pool(replica, WorkerPool::note_running));
+    }
+
+    /// How long a silence counts for that began at this time.
+    pub(crate) fn silence_since(&self, time: Duration) -> Duration {
+        self.with_pool(0, |pool, now| pool.detector().silence_since(time, now))
+    }
+
     /// How long apart a worker's heartbeats are.
     pub(crate) fn heartbeat_hold(&self) -> Duration {
         self.policy().supervision.failure_timeout / HEARTBEATS_PER_TIMEOUT

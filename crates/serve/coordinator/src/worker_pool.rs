@@ -105,6 +105,11 @@ impl WorkerPool {
         self.trials.forget_all_but(|name| self.detector.latest(name).is_some());
     }
 
+    /// Notes a tick of this coordinator's, and when the next is `due`.
+    pub(crate) fn note_tick(&mut self, now: Duration, due: Duration) {
+        self.detector.note_tick(now, due);
+    }
+
     /// Compares the checks of the members, and of every idle worker, with the members'. They count as having held for
     /// the time `elapsed`.
     pub(crate) fn examine(&mut self, state: &ControlState, is_recovering: bool, elapsed: Duration, now: Duration) {

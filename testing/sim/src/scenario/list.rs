@@ -282,6 +282,8 @@ pub enum Scenario {
     LossDuringRepair,
     /// The same when terms end at random with nobody lost, so that every worker undoes
     NeedlessRepairs,
+    /// Workers that stall along with their coordinators are not given up
+    StarvedCluster,
     /// A loss that cannot be repaired takes a new epoch, which says why
     FailedRepair,
     /// `import-storm` on a lone replica that repairs what it can

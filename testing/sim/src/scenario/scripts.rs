@@ -161,6 +161,7 @@ impl Scenario {
             Self::RepairedLosses => repairs::repaired_losses(load).boxed_local(),
             Self::LossDuringRepair => repairs::loss_during_repair(load).boxed_local(),
             Self::NeedlessRepairs => repairs::needless_repairs(load).boxed_local(),
+            Self::StarvedCluster => starvation::starved_cluster(load).boxed_local(),
             Self::FailedRepair => repairs::failed_repair(load).boxed_local(),
             Self::KeptGraph => programs::kept_graph(load).boxed_local(),
             Self::AbandonedCoordinator => authority::abandoned_coordinator(load).boxed_local(),

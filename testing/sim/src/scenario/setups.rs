@@ -61,6 +61,7 @@ impl Scenario {
             | Self::CheckedRepair
             | Self::LossDuringRepair
             | Self::NeedlessRepairs
+            | Self::StarvedCluster
             | Self::FailedRepair => {
                 return repairs::setup_without_fallbacks(rng);
             }

@@ -24,6 +24,7 @@ pub(super) mod replicas;
 pub(super) mod seats;
 pub(super) mod sickness;
 pub(super) mod small_disks;
+pub(super) mod starvation;
 pub(super) mod stops;
 pub(super) mod storage;
 pub(super) mod terms;
