@@ -58,3 +58,26 @@ A cluster of five seats keeps about 0.85 cores busy, so a fault test now books o
 
 So nothing was gained yet. The simulator ended five minutes after the timed tests, with two campaigns at a time, some of which have only ten seeds. The examples then took 70 s more.
 Four campaigns now run at once, the longest start first, and the examples follow the acceptance checks. That has not been measured.
+
+## No more work than cores
+
+That schedule took 16 minutes on a quiet host, at a load average of 220. On a host that took a fifth of the time, [a fault test failed twice](bugs/starved-workers-are-given-up.md).
+
+Four campaigns of 32 threads each account for 128 of the 220, and the three builds ran 58 jobs. But the harm came from the bookings. I measured again on four cores, with a parent that collected its descendants' CPU time:
+
+| Tests | Cores that one keeps busy | Booked before | Now |
+|---|---|--:|--:|
+| 19 of `api`, taken at even steps through the list | 0.3 to 2.1, and 1.2 over all their time | 1 | 1.25 |
+| 6 fault tests | 1.1 to 2.5, and 2.5 for the one that failed | 1, or 2 for some | 2.5 |
+| The largest test of feeds | 2.0 | 2 | 2.5 |
+| The simulator, from one to ten seeds of each scenario | About 175 core-minutes on the model log, of which the three longest tests have 65 | Nothing | Its threads |
+
+The fault tests that booked one core started first, so 19 of them wanted about 40 cores and had 19. The earlier figure of 0.85 was too low for a cluster under the checker's load.
+
+| Option | Verdict |
+|---|---|
+| Keep the simulator in the idle class, with fewer threads | It keeps every virtual core busy, and a host knows nothing of classes when it takes time |
+| Have its threads lock the cores that other stages have left | It would waste least, but needs a protocol between `xtask` and the tests |
+| Two slots of one core for every cluster | Two fifths of the timed tests' cores would be idle |
+| Fewer threads in each cluster | Workers would have one lane, so the tests would cover less |
+| **Each stage has its own cores, and the simulator comes last** | Chosen. By these figures it takes about 22 minutes: 5 to build, 10 for the timed tests, and 7 for the simulator |

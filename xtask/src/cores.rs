@@ -43,20 +43,6 @@ impl Cores {
     pub fn confine_this_thread(&self) {}
 }
 
-/// Gives this thread, and all that it starts, the lowest priority. On Linux that leaves the other threads as they are.
-pub fn give_way_to_others() {
-    rustix::process::setpriority_process(None, 19).expect("anyone may lower a priority");
-    // In this class it also yields its core the moment that another thread wakes. rustix has no call for that.
-    #[cfg(target_os = "linux")]
-    {
-        let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
-        let outcome = std::process::Command::new("chrt").args(["--idle", "--pid", "0", &thread]).status();
-        if !outcome.is_ok_and(|status| status.success()) {
-            eprintln!("chrt has failed, so the simulator may slow the tests that have time limits");
-        }
-    }
-}
-
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::process::Command;

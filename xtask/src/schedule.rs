@@ -1,7 +1,7 @@
 //! When each stage of `cargo xtask test` runs, and on which cores. journal/ci-time.md has the figures.
 //!
-//! The tests are built on all cores. Those that have time limits then get most of the cores to themselves. The other
-//! stages run on the rest, and the simulator takes whatever is idle anywhere. A small machine runs one stage at a time.
+//! Most of the cores build the tests, and then run those that have time limits. The other stages have the rest. The
+//! simulator can fill any number of cores, so it comes last and alone. A small machine runs one stage at a time.
 
 use std::path::Path;
 use std::sync::Mutex;
@@ -11,13 +11,13 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use xshell::Shell;
 
-use crate::cores::{self, Cores};
+use crate::cores::Cores;
 use crate::{acceptance, console, install, open_bugs, python, root_shell, rust_tests, scratch};
 
 /// With fewer, the smaller share could not carry one cluster.
 const CORES_TO_SHARE_MIN: usize = 12;
 /// The timed tests' share of the cores.
-const TIMED_PERCENT: usize = 60;
+const TIMED_PERCENT: usize = 66;
 
 /// A name, and the work.
 type Stage<'a> = (&'a str, &'a (dyn Fn(&Shell) -> Result<()> + Sync));
@@ -49,23 +49,20 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
         let (timed_cores, other_cores) = cores.split(cores.count() * TIMED_PERCENT / 100);
         thread::scope(|scope| {
             let building = scope.spawn(|| {
-                other_cores.confine_this_thread();
-                run.side_by_side(&other_builds, &on_disk);
-            });
-            run.side_by_side(&for_tests, &on_disk);
-            scope.spawn(|| {
                 timed_cores.confine_this_thread();
-                run.in_turn(&timed, in_memory);
+                run.side_by_side(&for_tests, &on_disk);
+                // A thread starts on the cores of the one that starts it.
+                scope.spawn(|| run.in_turn(&timed, in_memory));
             });
             scope.spawn(|| {
-                cores::give_way_to_others();
-                run.in_turn(&untimed, &on_disk);
+                other_cores.confine_this_thread();
+                run.in_turn(&other_builds, &on_disk);
+                building.join().expect("a stage does not panic");
+                run.side_by_side(&clients, in_memory);
+                run.in_turn(&last, &on_disk);
             });
-            other_cores.confine_this_thread();
-            building.join().expect("a stage does not panic");
-            run.side_by_side(&clients, in_memory);
-            run.in_turn(&last, &on_disk);
         });
+        run.in_turn(&untimed, &on_disk);
     }
 
     let failures = run.failures.into_inner()?;

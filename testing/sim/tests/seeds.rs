@@ -21,13 +21,21 @@ fn passes_with(log: LogKind, scenario: Scenario, seeds: u64, reached: &[&str]) {
         // A campaign fills the cores that it is given, so the tests of one process take turns.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
-        scenario.campaign_with(log, 0..seeds, std::thread::available_parallelism().map_or(1, NonZero::get))
+        scenario.campaign_with(log, 0..seeds, booked_cores())
     };
     let flag = if log == LogKind::Model { "" } else { " --log replicated" };
     let replay = format!("Replay one of {scenario:?}: cargo run -p tidewater-sim -- SCENARIO --seed N{flag}");
     assert!(campaign.violations.is_empty(), "{campaign}\n{replay}");
     for what in reached {
         assert!(campaign.coverage.get(what).is_some_and(|&count| count > 0), "{campaign}\nNever reached: {what}");
+    }
+}
+
+/// As many as `.config/nextest.toml` books for this test, or else all.
+fn booked_cores() -> usize {
+    match std::env::var("NEXTEST_TEST_GROUP").as_deref() {
+        Ok("on-two-cores") => 2,
+        _ => std::thread::available_parallelism().map_or(1, NonZero::get),
     }
 }
 
