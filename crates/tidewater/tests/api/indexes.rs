@@ -171,7 +171,7 @@ async fn two_growing_files_that_have_both_lost_their_index_go_in_as_the_refusal_
 
 #[tokio::test]
 async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window() {
-    let cluster = start(&[&OPTIONS[..], &["--window", "700s"]].concat()).await;
+    let cluster = start(&[&OPTIONS[..], &["--window", "700s", "--until", "1970-01-01T00:15:00Z"]].concat()).await;
     write_calls(&cluster, "monday", 1..101);
     assert_imported(&cluster, &["monday"]);
     objects(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();

@@ -75,7 +75,8 @@ const AFTER_OUTAGE: u32 = BEFORE_OUTAGE + 30 * 86_400;
 
 #[tokio::test]
 async fn a_full_cluster_whose_calls_are_all_out_of_date_takes_those_that_follow_an_outage() {
-    let cluster = start(&[&["--workers", "1", "--window", "7d"], &LIMIT[..]].concat()).await;
+    let until = format!("--until={AFTER_OUTAGE}");
+    let cluster = start(&[&["--workers", "1", "--window", "7d", &until], &LIMIT[..]].concat()).await;
     let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(Duration::ZERO);
     let mut batches = 0;
     eventually("memory to fill", async || match client.write(&strangers(batches, BEFORE_OUTAGE)).await {
