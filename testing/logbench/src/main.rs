@@ -15,6 +15,7 @@ use rustix::process::Signal;
 use tidewater_host::{Address, Log};
 use tidewater_model::Position;
 use tidewater_model::hash::checksum;
+use tidewater_quorum::rules::elections;
 use tidewater_quorum::{Client, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -113,7 +114,7 @@ async fn measure(options: Options) -> Result<()> {
     }
     println!("acknowledged: {}", percentiles(written.iter().map(|it| it.2).collect()));
     println!("read:         {}", percentiles(delays));
-    let elections = all_sure(&client).await?.term - before.term;
+    let elections = elections(all_sure(&client).await?.term) - elections(before.term);
     println!("{} records verified, {elections} elections, {cores:.2} cores in the voters", written.len());
     Ok(())
 }

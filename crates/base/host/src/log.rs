@@ -103,6 +103,8 @@ pub struct LogVoter {
     pub behind: u64,
     /// How much more its disk can take before it is short of room.
     pub spare_bytes: u64,
+    /// Whether it lacks what the store knows the log to have had, and sees no voter that has it.
+    pub awaits_newer_log: bool,
     /// Why its disk takes no records.
     pub problem: Option<String>,
 }

@@ -32,6 +32,8 @@ pub struct Config {
     pub margin_bytes: u64,
     /// The pause between reading one segment for damage and the next.
     pub scrub_pause: Duration,
+    /// Whether its host will [hold its log against the store's anchor](crate::Voter::note_anchoring).
+    pub is_anchored: bool,
     /// What the leader asks before it appends a record.
     pub admit: Admit,
 }
@@ -49,6 +51,7 @@ impl Config {
             cache_bytes: 32 << 20,
             margin_bytes: 256 << 20,
             scrub_pause: Duration::from_secs(1),
+            is_anchored: false,
             admit: Arc::new(admit_while_there_is_room),
         }
     }

@@ -18,7 +18,7 @@ use tidewater_model::Position;
 
 use crate::config::Config;
 use crate::node::Node;
-use crate::rules::{PATIENCE_TICKS, Standing};
+use crate::rules::{Anchoring, PATIENCE_TICKS, Standing};
 use crate::status::{Room, Status};
 use crate::store::{Store, log_name};
 use crate::wire::{Answer, Call, Request};
@@ -259,6 +259,8 @@ impl Group {
             zone: self.config.zone.clone(),
             origin: 0,
             standing: Standing::InDoubt,
+            anchoring: Anchoring::Unknown,
+            awaits_newer_log: false,
             spare_bytes: 0,
             room: Room::Ample,
             is_filling: false,

@@ -33,7 +33,7 @@ mod wire;
 pub use client::Client;
 pub use config::{Admit, Config, Proposal, admit_while_there_is_room};
 pub use offline::{SeatReader, SeatWriter, Seating};
-pub use rules::Standing;
+pub use rules::{Anchoring, Standing};
 pub use status::{Room, Status, VoterStatus};
 pub use voter::Voter;
 pub use wire::is_for_voter;

@@ -138,6 +138,20 @@ impl SeatReader {
         self.store.end()
     }
 
+    /// Its entry at this position, or the last that it has trimmed if that is later.
+    pub fn point_at(&self, position: Position) -> Option<Point> {
+        self.store.point_at(position)
+    }
+
+    /// The last position up to which it is known to have the same records as `other`.
+    pub fn shared_with(&self, other: &Self) -> Position {
+        if self.last() + 1 < other.first() {
+            return self.committed();
+        }
+        let both = (self.first().max(other.first()) - 1..=self.last().min(other.last())).rev();
+        both.into_iter().find(|&at| self.store.term_of(at) == other.store.term_of(at)).unwrap_or(0)
+    }
+
     /// The standing in which its voter would start.
     pub fn standing(&self) -> Standing {
         self.store.standing()

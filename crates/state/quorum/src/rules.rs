@@ -15,6 +15,13 @@
 //! 7. **Four that are not sure wait two seconds for the fifth,** and give way to a longer log. So two old disks are
 //!    survived while the third holder of a record is up. See [`has_waited`].
 //!
+//! Beyond that, most disks may go back together. The log then has two histories, and these rules keep them apart:
+//!
+//! 8. **No term is used twice,** since part of it is drawn at random. So two logs that have one term at a position have
+//!    the same records up to there, as Raft assumes. See [`next_term`].
+//! 9. **A voter that is not sure elects and follows only a log that has the store's anchor.** So old disks add nothing
+//!    to their logs, and any one newer disk wins whenever it returns. See [`Anchoring`].
+//!
 //! The rules only drop, delay or understate Raft's messages, as a bad network might.
 //!
 //! ```
@@ -27,6 +34,7 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
+use tidewater_model::hash::mix_all;
 
 /// How long a quorum in doubt waits for the seats that it has not heard from.
 pub const PATIENCE_TICKS: u64 = 200;
@@ -54,7 +62,8 @@ pub enum Standing {
         /// The committed entry that shows this.
         marker: Point,
     },
-    /// An operator has said that it is to count as sure. It still gives way to any longer log that is up.
+    /// An operator has said that it is to count as sure. It still gives way to any longer log that is up, and a blank disk
+    /// becomes so only once every seat is up.
     Vouched,
 }
 
@@ -68,6 +77,62 @@ impl Standing {
     pub fn is_sure(self) -> bool {
         matches!(self, Self::Sure { .. } | Self::Vouched)
     }
+}
+
+/// How a voter's log stands to the *anchor*, which is a committed record that the store has been told of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Anchoring {
+    /// Its host has yet to ask the store.
+    Unknown,
+    /// The store does not answer. The voter goes by its peers, so that a restart in an outage of the store stops nothing.
+    Unanswered,
+    /// There is nothing to hold it against, as in a new cluster.
+    Unbound,
+    /// It is behind, or has gone back.
+    Lacks {
+        /// The anchor's.
+        position: u64,
+    },
+    /// It has the anchor, and so has any log with this entry.
+    Holds(Point),
+}
+
+impl Anchoring {
+    /// Whether, for all that this voter knows, the `other` log has the anchor. That one's host may have looked long ago.
+    pub fn accepts(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Unknown, _) => false,
+            (Self::Lacks { position }, other) => matches!(other, Self::Holds(point) if point.index >= position),
+            (_, other) => matches!(other, Self::Unbound | Self::Holds(_)),
+        }
+    }
+
+    /// Whether a longer log of this kind is to be waited for. One that lacks the anchor is longer only in another history.
+    pub fn may_outdo(self) -> bool {
+        !matches!(self, Self::Lacks { .. })
+    }
+}
+
+/// Whether a voter may help a `log` to lead: stand with its `own`, or vote for another's and follow it. One that is sure has
+/// forgotten nothing, so Raft's own comparison of logs is enough for it.
+pub fn may_back(standing: Standing, own: Anchoring, log: Anchoring) -> bool {
+    matches!(standing, Standing::Sure { .. }) || own.accepts(log)
+}
+
+/// The low bits of a term, which are drawn. The others count the elections.
+const DRAWN_BITS: u32 = 32;
+
+/// The term for which a voter stands after `term`. `start` is a random number that no other start of any voter has.
+///
+/// Disks that have gone back count their elections again, and would otherwise give other records the same terms.
+pub fn next_term(term: u64, start: u64) -> u64 {
+    let count = elections(term) + 1;
+    count << DRAWN_BITS | mix_all([start, count]) >> (u64::BITS - DRAWN_BITS)
+}
+
+/// How many elections have led up to a term.
+pub fn elections(term: u64) -> u64 {
+    term >> DRAWN_BITS
 }
 
 /// What a voter's word is worth to whoever counts it.

@@ -5,7 +5,7 @@ use tidewater_host::{Address, LogName};
 use tidewater_model::Position;
 
 use crate::config::SMALL_RECORD_BYTES;
-use crate::rules::{Point, Standing};
+use crate::rules::{Anchoring, Point, Standing};
 
 /// One voter's view of one log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,13 +20,17 @@ pub struct Status {
     pub origin: u64,
     /// What it knows of its disk.
     pub standing: Standing,
-    /// How full that is.
+    /// Whether its log has the store's anchor.
+    pub anchoring: Anchoring,
+    /// Whether it waits for a log that has the anchor, of which it sees none.
+    pub awaits_newer_log: bool,
+    /// How full its disk is.
     pub room: Room,
     /// What it has free beyond its margin.
     pub spare_bytes: u64,
     /// Whether the log takes over half of the room that it can have, or nears the margin, and a trim could free some.
     pub is_filling: bool,
-    /// Raft's term.
+    /// Raft's term, which tells [how many elections](crate::rules::elections) there have been.
     pub term: u64,
     /// The seat that it takes to be leading.
     pub leader: Option<usize>,

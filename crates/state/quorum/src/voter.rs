@@ -9,6 +9,7 @@ use tidewater_model::hash::mix_all;
 
 use crate::config::{Config, SEATS_MAX};
 use crate::group::Group;
+use crate::rules::{Anchoring, Point};
 use crate::status::Status;
 use crate::wire::{Answer, CALL, Call, ENVELOPE, Envelope, cluster_tag};
 
@@ -77,6 +78,12 @@ impl Voter {
 
     pub(crate) fn vouch_for(&self, log: LogName) -> Result<(), String> {
         self.groups[log].with(|node| node.vouch()).unwrap_or_else(|| Err("the voter cannot use its disk yet".into()))
+    }
+
+    /// Tells it how its copy of a log stood to the store's anchor when that copy ended at `end`. It forgets this if it has to
+    /// read its disk again, so a host looks again whenever the [`Status`] is not [`Anchoring::Holds`], or has no leader.
+    pub fn note_anchoring(&self, log: LogName, end: Point, anchoring: Anchoring) {
+        self.groups[log].with(|node| node.note_anchoring(end, anchoring));
     }
 
     /// How one log is doing here.

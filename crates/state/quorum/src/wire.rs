@@ -10,12 +10,12 @@ use tidewater_model::format::{self, Format};
 use tidewater_model::hash::checksum;
 
 use crate::frame::{Frame, Marker, RecordId};
-use crate::rules::{Point, Standing};
+use crate::rules::{Anchoring, Point, Standing};
 use crate::status::{Room, Status};
 
-pub const ENVELOPE: Format = Format { name: "message between voters", tag: *b"TWqm", version: 1 };
+pub const ENVELOPE: Format = Format { name: "message between voters", tag: *b"TWqm", version: 2 };
 pub const CALL: Format = Format { name: "request to a voter", tag: *b"TWqc", version: 2 };
-pub const ANSWER: Format = Format { name: "voter's answer", tag: *b"TWqa", version: 1 };
+pub const ANSWER: Format = Format { name: "voter's answer", tag: *b"TWqa", version: 2 };
 
 /// Whether a message or a request is for a [`Voter`](crate::Voter), which may share its address with other services.
 pub fn is_for_voter(bytes: &[u8]) -> bool {
@@ -51,8 +51,9 @@ pub struct Profile {
     pub leads: bool,
     pub standing: Standing,
     pub end: Point,
-    /// A client has allowed the records before this to be deleted.
-    pub trim: Position,
+    pub anchoring: Anchoring,
+    /// The last committed entry that a client has allowed to be deleted.
+    pub trim: Point,
     pub room: Room,
 }
 

@@ -60,7 +60,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let Arguments { common, coordinator, engine, region, accept_loss, log_only, await_conversion, end_on_failure } =
         arguments;
-    let stop = stop_requested()?;
+    let mut stop = std::pin::pin!(stop_requested()?);
     let gateway = settings::Gateway { region, ..settings::Gateway::default() };
     let settings = common.resolve(Settings { coordinator, engine, gateway, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
@@ -94,7 +94,10 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let (seat_number, folder) = match &place {
         LogPlace::Coordinators(_) => (Some(settings.cluster.seat_of(&address)?), None),
         LogPlace::Folder(folder) => {
-            convert_folder(&settings, folder, Some(&dir), accept_loss).await?;
+            tokio::select! {
+                outcome = convert_folder(&settings, folder, Some(&dir), accept_loss) => outcome?,
+                () = &mut stop => return Ok(()),
+            }
             let advertised = address.rsplit_once(':').map(|(host, _port)| host.into());
             (None, Some(FolderHost::new(folder, Interface { address: listen.ip(), advertised })?))
         }

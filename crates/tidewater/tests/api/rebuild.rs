@@ -100,6 +100,85 @@ async fn logs_that_went_back_are_named_and_rebuilt_with_every_update_id_and_posi
 }
 
 #[tokio::test]
+async fn the_one_whole_copy_is_taken_though_the_others_have_held_elections_since_they_went_back() {
+    let options = ["--workers=1"];
+    let mut cluster = start(&options).await;
+    let seats = seats(&cluster);
+    apply(&cluster, "a", &test_vector()).await;
+    cluster.crash();
+    seats.iter().for_each(|[own, old, _]| copy(own, old));
+    cluster.resume(&options);
+    // So that this seat is one of those that have the last records.
+    cluster.node("coordinator-0").freeze();
+    let last = apply(&cluster, "b", &[insert(20, 21, 1, 70)]).await;
+    let expected = edges(&cluster).await;
+    await_anchor(&cluster, last).await;
+    cluster.crash();
+    copy(&seats[2][0], &seats[2][2]);
+    seats.iter().for_each(|[own, old, _]| copy(old, own));
+    // Each start has an election, and the lost history has had two at least.
+    for _ in 0..4 {
+        seats.iter().for_each(|[own, old, _]| (copy(own, old), copy(old, own)).0);
+        let mut refused = cluster.attempt(&["--workers=1", "--accept-loss"]);
+        assert!(!refused.wait().success() && refused.output().contains("`tidewater rebuild`"), "{}", refused.output());
+    }
+
+    copy(&seats[2][2], &seats[2][0]);
+    rebuild(&cluster).unwrap();
+    cluster.resume(&options);
+    assert_eq!(edges(&cluster).await, expected);
+    assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
+}
+
+#[tokio::test]
+async fn logs_that_went_back_behind_every_checkpoint_go_on_from_the_stores_newest_whole_one_and_name_what_is_lost() {
+    let options = ["--workers=2", "--trim-after=10ms", "--checkpoint-interval=100ms"];
+    let mut cluster = start(&options).await;
+    let (seats, store) = (seats(&cluster), cluster.dir().join("data/store/checkpoints"));
+    super::trimming::trim_past(&cluster, apply(&cluster, "a", &test_vector()).await).await;
+    cluster.crash();
+    seats.iter().for_each(|[own, old, _]| copy(own, old));
+    let of_then = files(&store);
+    cluster.resume(&options);
+    let mut calls = 100;
+    eventually("the older checkpoints to be deleted", async || {
+        calls += 1;
+        apply(&cluster, &format!("later-{calls}"), &[insert(calls, calls + 1, 1, 70)]).await;
+        !of_then.iter().any(|file| file.exists())
+    })
+    .await;
+    await_checkpoint(&cluster, apply(&cluster, "b", &[insert(20, 21, 1, 70)]).await).await;
+    let expected = edges(&cluster).await;
+    cluster.crash();
+
+    // The next epoch's only checkpoint has this call too, but one worker never got to save its share.
+    let (options, saved) = (["--workers=2", "--checkpoint-interval=1h"], cluster.dir().join("saved"));
+    copy(&store, &saved);
+    cluster.resume(&options);
+    let lost = apply(&cluster, "c", &[insert(30, 31, 1, 70)]).await;
+    cluster.crash();
+    cluster.resume(&options);
+    await_checkpoint(&cluster, lost).await;
+    await_anchor(&cluster, lost).await;
+    cluster.crash();
+    for file in files(&store).into_iter().filter(|file| !file.to_str().unwrap().ends_with("-1")) {
+        let copied = saved.join(file.strip_prefix(&store).unwrap());
+        fs::create_dir_all(copied.parent().unwrap()).and_then(|()| fs::copy(file, copied)).unwrap();
+    }
+    copy(&saved, &store);
+    seats.iter().for_each(|[own, old, _]| copy(old, own));
+
+    assert!(rebuild(&cluster).unwrap_err().contains("their disks may be old"));
+    run(&cluster, &["rebuild", "--dir", ".", "--accept-loss"]).unwrap();
+    cluster.resume(&options);
+    assert_eq!(edges(&cluster).await, expected);
+    let skipped = cluster.client().status(Wanted::LATEST).await.unwrap().value.skipped;
+    assert!(skipped.iter().any(|it| it.position >= lost && it.may_lose_updates), "{skipped:?}");
+    let verdict = run(&cluster, &["verify"]).unwrap_or_else(|said| said);
+    assert!(verdict.contains("skipped in the log") && !verdict.contains("is exact"), "{verdict}");
+}
+
+#[tokio::test]
 async fn it_refuses_unless_most_seats_can_be_read_and_none_is_known_to_have_had_more() {
     let options = ["--workers=1"];
     let mut cluster = start(&options).await;

@@ -191,6 +191,32 @@ async fn the_first_coordinator_converts_a_shared_folder_and_another_takes_its_se
 }
 
 #[tokio::test]
+async fn a_shared_folder_is_not_converted_on_the_word_of_a_coordinator_that_missed_the_last_writes() {
+    let (sample, site) = (Sample::unpack("local"), Site::new(""));
+    let (name, folder) = (sample.name(), site.folder.path());
+    let coordinator = |number: u16| {
+        let (listen, dir) = (format!("--listen=127.0.0.1:{}", site.ports.at(1 + number)), format!("--dir={number}"));
+        site.start(&["coordinator", &name, &listen, &dir, "--programs=fraud"])
+    };
+    // The sample's store has no anchors, so only the coordinators' `dir`s know of those writes.
+    copy(&sample.earlier("data/log"), &folder.join("log"));
+    copy(&sample.path("data/store"), &folder.join("store"));
+    copy(&sample.path("data/coordinator-1"), &folder.join("1"));
+
+    let mut ignorant = coordinator(0);
+    wait_for("its decision", || {
+        ["waiting for more coordinators", "keeps the log in"]
+            .iter()
+            .any(|it| ignorant.output().contains(it))
+            .then_some(())
+    });
+    assert!(folder.join("log/control").is_dir(), "{}", ignorant.output());
+    let mut knowing = coordinator(1);
+    assert!(!knowing.wait().success() && knowing.output().contains(MAY_LACK), "{}", knowing.output());
+    assert!(ignorant.stop().success());
+}
+
+#[tokio::test]
 async fn a_folder_whose_kafka_was_outside_it_is_converted_from_there() {
     let (sample, kafka, ports) = (Sample::unpack("local"), Folder::default(), Ports::reserve());
     let _nodes = [1, 2].map(|id| {

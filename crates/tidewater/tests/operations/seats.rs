@@ -1,5 +1,7 @@
 //! Five machines with a replicated log, as `tidewater init` sets them up. Each is an address on loopback.
 
+mod going_back;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;

@@ -56,7 +56,8 @@ pub const WINDOW_END: &str = "window-end.json";
 pub const MODEL: &str = "model.json";
 /// The object with the last time that the clocks agreed on.
 pub const TIME: &str = "time";
-pub(crate) const LOST_WRITES: &str = "lost-writes.json";
+/// The object with the positions at which the log had lost acknowledged writes, if it had.
+pub const LOST_WRITES: &str = "lost-writes.json";
 /// The object with what a rebuilt cluster's control log takes over.
 pub const INHERITANCE: &str = "inheritance";
 pub(crate) const BACKUPS_BEGUN: &str = "backups-begun.json";

@@ -15,6 +15,7 @@ mod redistribution;
 mod restore;
 mod tail;
 mod tails;
+pub mod unlogged;
 mod unpack;
 mod upload;
 

@@ -10,10 +10,12 @@ pub mod orders;
 pub mod replicas;
 mod voters;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::store::SharedStore;
@@ -21,7 +23,7 @@ use tidewater_frontend::{
     Answer, DefaultProgram, Frontend, Health, Monitor, Outcomes, ReadError, ReadSources, Reader, Screener,
     ScreeningFigures, Writer,
 };
-use tidewater_host::{Host, Log};
+use tidewater_host::{Host, Log, LogVoter, PerLog};
 use tidewater_model::{ClusterId, Position, Time};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
@@ -35,6 +37,7 @@ use crate::limits::{ORDER_LIMIT, WAIT_MAX};
 use crate::parse::Clock;
 use crate::refusal::Refusal;
 
+const VOTERS_PAUSE: Duration = Duration::from_secs(1);
 /// How long a write waits for a cluster that is just starting.
 pub const START_WAIT: Duration = Duration::from_secs(5);
 
@@ -43,6 +46,8 @@ pub struct Cluster {
     host: Host,
     frontend: SetOnce<Frontend>,
     monitor: SetOnce<Monitor>,
+    /// The voters, until there is a monitor to ask them.
+    early_voters: Mutex<Option<PerLog<Vec<LogVoter>>>>,
     outcomes: SetOnce<Outcomes>,
     screener: SetOnce<Screener>,
     default_program: DefaultProgram,
@@ -60,6 +65,7 @@ impl Cluster {
             host,
             frontend: SetOnce::new(),
             monitor: SetOnce::new(),
+            early_voters: Mutex::default(),
             outcomes: SetOnce::new(),
             screener: SetOnce::new(),
             default_program,
@@ -70,7 +76,11 @@ impl Cluster {
     }
 
     pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Frontend, ControlError> {
-        let frontend = Frontend::connect(self.host.clone()).await?;
+        let frontend = tokio::select! {
+            frontend = Frontend::connect(self.host.clone()) => frontend?,
+            never = self.watch_voters() => match never {},
+        };
+        *self.early_voters.lock() = None;
         admission.await;
         let screener = Screener::start(&frontend.reader, self.default_program.clone(), self.screening_bytes);
         let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok()
@@ -78,6 +88,19 @@ impl Cluster {
             && self.screener.set(screener).is_ok();
         assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
         Ok(frontend)
+    }
+
+    /// Finds out why the control log does not answer a gateway that is starting.
+    async fn watch_voters(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(VOTERS_PAUSE).await;
+            let (updates, control) = tokio::join!(self.host.updates.voters(), self.host.control.voters());
+            *self.early_voters.lock() = updates.zip(control).map(|(updates, control)| PerLog { updates, control });
+        }
+    }
+
+    fn voters(&self) -> Option<PerLog<Vec<LogVoter>>> {
+        self.monitor.get().map_or_else(|| self.early_voters.lock().clone(), Monitor::voters)
     }
 
     /// Unknown until this gateway has read the control log, and the cluster has had its first epoch.
@@ -124,8 +147,10 @@ impl Cluster {
             return Ok(frontend);
         }
         let frontend = timeout(wait, self.frontend.wait()).await;
-        frontend
-            .map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+        frontend.map_err(|_| match self.health() {
+            halted @ Health::Halted(_) => Refusal::unavailable(halted),
+            _ => Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"),
+        })
     }
 
     pub async fn reader(&self, wait: Duration) -> Result<&Reader, Refusal> {
@@ -200,7 +225,10 @@ impl Cluster {
     }
 
     pub fn health(&self) -> Health {
-        self.monitor.get().map_or(Health::Starting, Monitor::health)
+        match self.monitor.get().map_or(Health::Starting, Monitor::health) {
+            Health::Running => Health::Running,
+            health => self.voters().as_ref().and_then(voters::halt).map_or(health, Health::Halted),
+        }
     }
 
     /// Each replica's figures and health, as of now.
@@ -221,11 +249,11 @@ impl Cluster {
 
     /// The copies of the log, if the coordinators keep it.
     pub fn log_status(&self) -> Option<tidewater_api::LogStatus> {
-        Some(voters::describe(&self.monitor.get()?.voters()?))
+        Some(voters::describe(&self.voters()?))
     }
 
     /// The voters of the update log, as of a second ago.
-    pub fn update_voters(&self) -> Vec<tidewater_host::LogVoter> {
+    pub fn update_voters(&self) -> Vec<LogVoter> {
         self.monitor.get().and_then(Monitor::voters).map_or_else(Vec::new, |voters| voters.updates)
     }
 

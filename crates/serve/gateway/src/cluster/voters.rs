@@ -28,6 +28,14 @@ pub fn describe(voters: &PerLog<Vec<LogVoter>>) -> LogStatus {
     LogStatus { copies, voters_at_work, warning, voters }
 }
 
+/// Why the cluster has halted, if most voters' logs have gone back. They then elect nobody, so no record can say so.
+pub fn halt(voters: &PerLog<Vec<LogVoter>>) -> Option<String> {
+    [&voters.control, &voters.updates].into_iter().find_map(|voters| {
+        let voter = voters.iter().filter(|voter| voter.awaits_newer_log).nth(voters.len() / 2)?;
+        Some(format!("most coordinators' logs have gone back. {} says that {}", voter.address, voter.problem.as_ref()?))
+    })
+}
+
 fn state(voter: &LogVoter) -> VoterState {
     match voter {
         LogVoter { answers: false, .. } => VoterState::Silent,

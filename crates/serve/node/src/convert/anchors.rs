@@ -1,5 +1,7 @@
 //! Making sure that logs which are to be converted have all that was acknowledged.
 
+use std::fmt;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
@@ -9,6 +11,25 @@ use tidewater_host::{LogError, LogName, PerLog};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::Anchors;
 use tidewater_protocol::control::ControlState;
+
+/// Too few of the old coordinators have shown how far the logs had come.
+#[derive(Debug)]
+pub struct TooFewWitnesses {
+    pub listed: usize,
+    heard: usize,
+}
+
+impl fmt::Display for TooFewWitnesses {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { listed, heard } = self;
+        write!(
+            formatter,
+            "they had {listed} witnesses, and only {heard} of these coordinators' folders can tell how far they had come"
+        )
+    }
+}
+
+impl std::error::Error for TooFewWitnesses {}
 
 /// Compares the logs, which have these `ends`, with the anchors in the store and in the witnesses' `notes`.
 ///
@@ -25,10 +46,6 @@ pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes], n
 
     let has_run = state.newest_epoch().is_some() && !state.enrolled_coordinators().is_empty();
     let (heard, listed) = (of_disks.iter().filter(|it| it.is_of_cluster(&state)).count(), state.coordinators().len());
-    ensure!(
-        !needs_most || !has_run || heard >= listed.div_ceil(2),
-        "they had {listed} witnesses, and only {heard} of these coordinators' folders can tell how far they had come"
-    );
     // Anchors have the cluster's positions, which go on from those of a backup that it was restored from.
     let ends = PerLog { updates: ends.updates + state.restored_cutoff(), ..ends };
     let binding = of_disks.iter().chain(&stored).filter(|anchors| anchors.binds(&state));
@@ -42,5 +59,6 @@ pub async fn check(control: &Control, ends: PerLog<Position>, notes: &[Bytes], n
         };
         ensure!(is_there, "{name} has other records up to position {until} than it had");
     }
+    ensure!(!needs_most || !has_run || heard >= listed.div_ceil(2), TooFewWitnesses { listed, heard });
     Ok(())
 }

@@ -1,16 +1,19 @@
-//! A folder in which an earlier release kept its logs gets seats beside them, at the first start of a coordinator.
+//! A folder in which an earlier release kept its logs gets seats beside them, once most of its coordinators have started.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_command::fatal::fatal;
+use tidewater_model::hash::checksum;
 use tidewater_settings::Settings;
 use tidewater_storage::{LogLabel, LogSpec};
 
+use super::anchors::TooFewWitnesses;
 use super::draft::Step;
 use super::{Conversion, Target, Witnesses, old_host};
 use crate::seat::folder::{seat_dirs, try_lock};
@@ -20,52 +23,97 @@ const LOGS: [&str; 2] = ["updates", "control"];
 const ASIDE: &str = "converting";
 /// And here afterwards.
 const KEPT: &str = "before-seats";
+/// Where the old coordinators show how far the logs had come.
+const NOTES: &str = "witnesses";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns once the folder has no logs that its seats lack. `witness` is the `dir` of one of the old coordinators.
+///
+/// Any one of those may have missed the last writes. So each shows its note in the folder, and waits until most have.
 pub async fn convert_folder(
     settings: &Settings,
     folder: &Path,
     witness: Option<&Path>,
     accepts_loss: bool,
 ) -> Result<()> {
-    let _lock = loop {
-        match try_lock(folder, "conversion.lock")? {
-            Some(lock) => break lock,
-            None => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
-        }
-    };
-    let aside = folder.join(ASIDE);
-    if !aside.exists() && !LOGS.iter().any(|name| folder.join(name).is_dir()) {
-        return Ok(());
-    }
     let converting = async {
-        let has_seats =
-            !aside.exists() && (seat_dirs(folder).iter().any(|dir| dir.exists()) || folder.join(KEPT).exists());
-        ensure!(
-            !has_seats,
-            "it has had voters, and has an earlier release's logs again. Take away whichever are out of date"
-        );
-        set_aside(folder)?;
-        if let Err(error) = copy(settings, folder, witness, accepts_loss).await {
-            put_back(folder)?;
-            return Err(error);
+        let (mut own_note, mut tried_with) = (None, None);
+        loop {
+            if let Some(_lock) = try_lock(folder, "conversion.lock")? {
+                if !folder.join(ASIDE).exists() && !LOGS.iter().any(|name| folder.join(name).is_dir()) {
+                    return Ok(());
+                }
+                if let (Some(dir), None) = (witness, &own_note) {
+                    own_note = Some(show_note(folder, dir).await?);
+                }
+                let notes = shown_notes(folder)?;
+                let shown = notes.len();
+                if tried_with.replace(shown) != Some(shown) {
+                    let Err(error) = convert(settings, folder, notes, accepts_loss).await else { return Ok(()) };
+                    match error.downcast_ref::<TooFewWitnesses>() {
+                        Some(few) if witness.is_some() && shown < few.listed => tracing::warn!(
+                            "waiting for more coordinators before the logs are converted: {few}. Start the others with \
+                             their old `dir`s, or if those are gone, give --accept-loss"
+                        ),
+                        _ => return Err(error),
+                    }
+                }
+            }
+            tokio::time::sleep(LOCK_POLL_INTERVAL).await;
         }
-        fs::rename(&aside, folder.join(KEPT))?;
-        Ok(File::open(folder)?.sync_all()?)
     };
     converting.await.with_context(|| format!("cannot convert the logs in {}", folder.display())).map_err(fatal)
 }
 
-async fn copy(settings: &Settings, folder: &Path, witness: Option<&Path>, accepts_loss: bool) -> Result<()> {
-    let (label, dirs) = (LogLabel::default(), seat_dirs(folder));
-    let mut notes = Vec::new();
-    if let Some(dir) = witness.filter(|dir| dir.exists()) {
-        notes.push(Target::folder(dir, &label).await?.take(0, Step::ShowAnchors).await?);
+/// The note counts for as long as the file that is returned stays open. The earlier release may run again after that.
+async fn show_note(folder: &Path, dir: &Path) -> Result<File> {
+    let note = if dir.exists() {
+        Target::folder(dir, &LogLabel::default()).await?.take(0, Step::ShowAnchors).await?
+    } else {
+        Bytes::new()
+    };
+    let name = format!("{:016x}", checksum(0, std::path::absolute(dir)?.as_os_str().as_encoded_bytes()));
+    let file = try_lock(&folder.join(NOTES), &name)?;
+    let mut file = file.with_context(|| format!("another process uses {}", dir.display()))?;
+    file.set_len(0).and_then(|()| file.write_all(&note))?;
+    Ok(file)
+}
+
+/// Those of the coordinators that are running.
+fn shown_notes(folder: &Path) -> Result<Vec<Bytes>> {
+    let (place, mut notes) = (folder.join(NOTES), Vec::new());
+    fs::create_dir_all(&place)?;
+    for entry in fs::read_dir(&place)? {
+        let entry = entry?;
+        if try_lock(&place, &entry.file_name().to_string_lossy())?.is_none() {
+            notes.push(fs::read(entry.path())?.into());
+        }
     }
+    Ok(notes)
+}
+
+async fn convert(settings: &Settings, folder: &Path, notes: Vec<Bytes>, accepts_loss: bool) -> Result<()> {
+    let aside = folder.join(ASIDE);
+    let has_seats = !aside.exists() && (seat_dirs(folder).iter().any(|dir| dir.exists()) || folder.join(KEPT).exists());
+    ensure!(
+        !has_seats,
+        "it has had voters, and has an earlier release's logs again. Take away whichever are out of date"
+    );
+    set_aside(folder)?;
+    if let Err(error) = copy(settings, folder, notes, accepts_loss).await {
+        put_back(folder)?;
+        return Err(error);
+    }
+    fs::remove_dir_all(folder.join(NOTES))?;
+    fs::rename(&aside, folder.join(KEPT))?;
+    Ok(File::open(folder)?.sync_all()?)
+}
+
+async fn copy(settings: &Settings, folder: &Path, notes: Vec<Bytes>, accepts_loss: bool) -> Result<()> {
+    let (label, dirs) = (LogLabel::default(), seat_dirs(folder));
     let old = old_host(settings, &LogSpec::Folder(folder.join(ASIDE)))?;
     let seats = try_join_all(dirs.iter().map(|dir| Target::folder(dir, &label))).await?;
-    let witnesses = Witnesses::Some(notes);
+    let witnesses = Witnesses::Shown(notes);
     Conversion { old: &old, name: None, witnesses, seats: &seats, label: &label, accepts_loss }.run().await.map(drop)
 }
 

@@ -45,8 +45,10 @@ pub fn old_host(settings: &Settings, logs: &LogSpec) -> Result<Host> {
 pub enum Witnesses {
     /// Those whose folders the seats are given, which must be most.
     InSeats,
-    /// The notes of as many as are at hand.
-    Some(Vec<Bytes>),
+    /// Those that have shown these notes, which must be most.
+    Shown(Vec<Bytes>),
+    /// The logs are voters', which have none.
+    None,
 }
 
 /// A copy of some logs to each seat.
@@ -118,7 +120,8 @@ impl Conversion<'_> {
                 let unused = try_join_all(self.seats.iter().map(|seat| seat.take(origin, Step::EnsureWithin(ends))));
                 anchors::check(&control, ends, notes, true).await.and(unused.await.map(drop))
             }
-            Witnesses::Some(notes) => anchors::check(&control, ends, notes, false).await,
+            Witnesses::Shown(notes) => anchors::check(&control, ends, notes, true).await,
+            Witnesses::None => anchors::check(&control, ends, &[], false).await,
         };
         match checked {
             Err(error) if self.accepts_loss => tracing::warn!("taking the old logs as they are, though {error:#}"),

@@ -2,6 +2,8 @@
 //!
 //! The voter shares the coordinator's port, but nothing that the rest of the coordinator does can hold it up or end it.
 
+mod anchoring;
+pub mod copy;
 pub mod folder;
 mod own;
 mod route;
@@ -18,15 +20,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use prometheus_client::registry::Registry;
-use tidewater_host::{Address, Host, LogName, Service};
-use tidewater_quorum::{Config, Status, Voter, is_for_voter};
-use tidewater_settings::Settings;
-use tidewater_storage::{CoordinatorFolder, FolderDisk};
+use tidewater_host::{Address, Disk, Host, LogName, Service};
+use tidewater_quorum::rules::elections;
+use tidewater_quorum::{Anchoring, Config, Standing, Status, Voter, is_for_voter};
+use tidewater_settings::{LogPlace, Settings, required};
+use tidewater_storage::{CoordinatorFolder, FolderDisk, open_store};
 use tidewater_transport::{Server, TokioRuntime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
+use self::anchoring::{AnchorCheck, BlankStore};
 pub use self::own::{OwnSeats, Placing};
 pub use self::route::Route;
 use tidewater_process::monitoring::{Readiness, gauge};
@@ -77,11 +81,22 @@ pub struct Seat {
     threads: SeatThreads,
     /// Whether the store has shown that the cluster is not new.
     has_past: AtomicBool,
+    anchor_check: JoinSet<()>,
 }
 
 impl Seat {
     /// Takes the seat that has this `number`, with the copy of the log that is in `dir`.
     pub async fn take(threads: SeatThreads, settings: &Settings, number: usize, dir: &Path) -> Result<Self> {
+        Self::take_beside(BlankStore::Wait, threads, settings, number, dir).await
+    }
+
+    async fn take_beside(
+        blank_store: BlankStore,
+        threads: SeatThreads,
+        settings: &Settings,
+        number: usize,
+        dir: &Path,
+    ) -> Result<Self> {
         let route = Route::of(settings)?;
         let mut config = Config::new(route.label.as_str(), route.seats.clone(), number);
         config.zone = settings.cluster.zone.as_ref().map(ToString::to_string);
@@ -90,11 +105,25 @@ impl Seat {
             config.margin_bytes = config.margin_bytes.min(size / MARGINS_PER_DISK_MIN);
             config.segment_bytes = config.segment_bytes.min(size / SEGMENTS_PER_DISK_MIN);
         }
+        // A folder's seats share one disk, so they go back and are put back together.
+        let store = match settings.cluster.log_place()? {
+            LogPlace::Folder(_) => None,
+            LogPlace::Coordinators(_) => {
+                Some(open_store(required(&settings.cluster.store, "cluster", "store")?, &Handle::current())?)
+            }
+        };
+        config.is_anchored = store.is_some();
+        let (disk, mut anchor_check): (Arc<dyn Disk>, _) = (Arc::new(disk), JoinSet::new());
         let voter = {
             let _entered = threads.handle().enter();
-            Voter::start(config, Arc::new(TokioRuntime::new()?), route.network(), Arc::new(disk), getrandom::u64()?)
+            let runtime = Arc::new(TokioRuntime::new()?);
+            Arc::new(Voter::start(config, runtime, route.network(), Arc::clone(&disk), getrandom::u64()?))
         };
-        Ok(Self { voter: Arc::new(voter), threads, has_past: AtomicBool::new(false) })
+        if let Some(store) = store {
+            // On the caller's threads, since folding the control log would hold the voter up.
+            anchor_check.spawn(AnchorCheck { voter: Arc::clone(&voter), disk, store, blank_store }.run());
+        }
+        Ok(Self { voter, threads, has_past: AtomicBool::new(false), anchor_check })
     }
 
     /// What keeps its copy.
@@ -118,7 +147,7 @@ impl Seat {
         let sum = |figure: fn(&Status) -> u64| logs.iter().flatten().map(figure).sum();
         let position = logs.iter().map(|[updates, _]| updates.committed).max().unwrap_or(0);
         gauge(registry, "coordinator_log_leads", "How many of the two logs it leads", sum(|it| it.is_in_office.into()));
-        gauge(registry, "coordinator_log_terms", "Counts the elections of both logs", sum(|it| it.term));
+        gauge(registry, "coordinator_log_terms", "Counts the elections of both logs", sum(|it| elections(it.term)));
         gauge(registry, "coordinator_log_bytes", "The size of its copy of both logs", sum(|it| it.bytes));
         gauge(registry, "coordinator_log_position", "The last update that it knows to be durable", position);
         seats.iter().find_map(Self::trouble).map_or(Ok(()), Err)
@@ -162,7 +191,8 @@ impl Seat {
 
     /// Returns once its port and its folder are free.
     pub async fn stop(self) -> Result<()> {
-        let Self { voter, mut threads, .. } = self;
+        let Self { voter, mut threads, mut anchor_check, .. } = self;
+        anchor_check.shutdown().await;
         drop(voter);
         Ok(spawn_blocking(move || drop(threads.0.take())).await?)
     }
@@ -176,6 +206,9 @@ fn trouble(status: &Status, has_past: bool) -> Option<String> {
         Status { leader: Some(_), standing, .. } if standing.is_sure() => return None,
         Status { leader: Some(_), .. } => "this voter of the log is catching up".into(),
         _ if !silent.is_empty() => format!("the log has no leader, and these coordinators do not answer: {silent}"),
+        Status { anchoring: Anchoring::Unanswered, standing: Standing::InDoubt | Standing::Vouched, .. } => {
+            "the log elects a leader once the coordinators have reached the store".into()
+        }
         Status { origin: 0, .. } if !has_past => "the log begins once the coordinators have reached the store".into(),
         _ => "the log has no leader, since too few of the coordinators' disks have it. If it is still in Kafka or a \
               folder, run `tidewater convert`. If the disks are lost, put them back, or restore a backup"

@@ -4,15 +4,15 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::{select_all, try_join_all};
 use itertools::Itertools;
 use tidewater_host::{Address, Host, LogName};
-use tidewater_quorum::Status;
+use tidewater_quorum::{Standing, Status};
 use tidewater_settings::Settings;
 use tokio::time::{Instant, sleep};
 
-use super::{Seat, SeatThreads};
+use super::{BlankStore, Seat, SeatThreads};
 
 /// How long seats that seem unable to elect a leader are given to do so all the same.
 const OBSTACLE_PATIENCE: Duration = Duration::from_secs(15);
@@ -33,7 +33,7 @@ impl Placing<'_> {
     pub(super) async fn take(&self, settings: &Settings, number: usize) -> Result<(Seat, Address)> {
         let threads = SeatThreads::start()?;
         let (server, address) = threads.listen(settings, self.listen, self.advertise)?;
-        let seat = Seat::take(threads, settings, number, &self.dir).await?;
+        let seat = Seat::take_beside(BlankStore::PassOver, threads, settings, number, &self.dir).await?;
         seat.serve(server, None);
         Ok((seat, address))
     }
@@ -100,6 +100,11 @@ impl OwnSeats {
                 .all(|(log, seats)| seats.iter().all(|it| !it.peers.is_empty() && it.last <= last_max(log)));
             if is_blank {
                 self.seats.iter().for_each(|seat| seat.voter().allow_founding());
+            }
+            // No other seat can bring a newer log.
+            let has_gone_back = |it: &Status| it.awaits_newer_log && it.standing == Standing::InDoubt;
+            if let Some(seats) = leaderless.iter().find(|seats| seats.iter().all(has_gone_back)) {
+                bail!("the log cannot start: {}", self.obstacle(seats).unwrap_or_default());
             }
             match leaderless.into_iter().find_map(|seats| self.obstacle(seats)).filter(|_| !is_blank) {
                 Some(obstacle) => ensure!(hopeful_at.elapsed() < OBSTACLE_PATIENCE, "the log cannot start: {obstacle}"),

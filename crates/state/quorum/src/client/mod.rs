@@ -313,6 +313,7 @@ impl Log for Client {
                 leads: leader.is_some_and(|leader| leader.seat == seat),
                 behind: committed.saturating_sub(status.last),
                 spare_bytes: status.spare_bytes,
+                awaits_newer_log: status.awaits_newer_log,
                 problem: status.problem.clone(),
             },
         };

@@ -96,7 +96,9 @@ impl Voters {
             if status.is_in_office {
                 view.is_replaced = is_foreign;
             }
-            if is_foreign || status.peers.len() != self.seats || view.leader.is_some_and(|it| it.term > status.term) {
+            // Disks that have gone back may never reach the term of a leader that has since fallen silent.
+            let is_outdated = view.leader.is_some_and(|it| it.term > status.term) && now < view.heard_at + FRESH_TIME;
+            if is_foreign || status.peers.len() != self.seats || is_outdated {
                 return status.is_in_office;
             }
             for (seat, peer) in status.peers.iter().enumerate() {

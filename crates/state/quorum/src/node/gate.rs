@@ -72,6 +72,9 @@ impl Node {
             return;
         }
         let agreed = self.agreed(|seat| Word { index: index_of(seat), weight: self.weight_of(seat) });
+        if kind == Kind::PreVoteAnswer && agreed == 1 {
+            return self.stand();
+        }
         // Raft never commits an earlier term's entry by counting, so a follower's progress through those is harmless.
         let harmless = if self.leads() { self.committed().max(self.tally.opening - 1) } else { 0 };
         let limit = agreed.max(harmless);

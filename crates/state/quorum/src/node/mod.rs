@@ -3,6 +3,7 @@
 //! Raft replicates, and compares logs. It hears of votes and acknowledgements only through the gate (`gate.rs`), as far
 //! as the [rules](crate::rules) allow. Its own clock is not used, since it draws from the system's randomness.
 
+mod anchoring;
 mod gate;
 mod leading;
 mod peers;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use raft::prelude::{Message, MessageType};
-use raft::{Raft, StateRole};
+use raft::{CAMPAIGN_ELECTION, Raft, StateRole};
 use tidewater_host::{Address, LogName, Spending};
 use tidewater_model::Position;
 
@@ -27,7 +28,7 @@ use self::repeats::Repeats;
 use self::timer::ElectionTimer;
 use crate::config::Config;
 use crate::frame::Frame;
-use crate::rules::{self, Standing};
+use crate::rules::{self, Anchoring, Standing};
 use crate::status::Room;
 use crate::store::{Batch, Store, log_name};
 use crate::wire::{Answer, Body, Envelope, Kind, Profile, cluster_tag, raft_id};
@@ -67,6 +68,7 @@ pub struct Node {
     outdone_at: u64,
     /// What was committed at the last two whole seconds, the earlier first.
     committed_before: [Position; 2],
+    anchoring: Anchoring,
     is_vouched_for: bool,
     may_found: bool,
     free_bytes: u64,
@@ -121,6 +123,7 @@ impl Node {
             first_term,
             outdone_at: 0,
             committed_before: [settled; 2],
+            anchoring: if config.is_anchored { Anchoring::Unknown } else { Anchoring::Unbound },
             is_vouched_for: false,
             may_found: false,
             free_bytes: u64::MAX,
@@ -177,21 +180,28 @@ impl Node {
         self.is_vouched_for = true;
         // The others may have a later marker for its seat, of a replacement that was given up, and it cannot know.
         self.store_mut().drop_marker();
-        self.store_mut().trust_disk();
+        self.consider_vouching();
         Ok(())
+    }
+
+    /// Blank disks could elect any log at all, so they wait for every seat to show its own.
+    fn consider_vouching(&mut self) {
+        if self.is_vouched_for && self.others().all(|seat| self.live_peer(seat).is_some()) {
+            self.store_mut().trust_disk();
+        }
     }
 
     pub fn set_free_bytes(&mut self, free_bytes: u64) {
         self.free_bytes = free_bytes;
     }
 
-    /// The others learn of it from this voter. It needs no quorum, so full disks can always be trimmed.
+    /// The others learn of it from this voter, by the committed entry at which it ends. It is no entry itself, so full
+    /// disks can always be trimmed. One that goes beyond the log was meant for another.
     pub fn trim(&mut self, before: Position) -> Answer {
-        let limit = self.committed() + 1;
-        if !self.serves_readers() || (before > limit && !self.is_in_office()) {
+        if !self.serves_readers() || before > self.committed() + 1 {
             return Answer::Elsewhere;
         }
-        self.store_mut().allow_trim(before.min(limit));
+        self.store_mut().allow_trim(before);
         self.absorb();
         self.others().for_each(|seat| self.greet(seat));
         Answer::Done
@@ -213,6 +223,7 @@ impl Node {
         if self.leads() {
             self.tick_as_leader(late_ticks > 0);
         } else {
+            self.consider_vouching();
             self.consider_founding();
             self.consider_standing();
         }
@@ -242,16 +253,29 @@ impl Node {
         let is_barred = rules::sits_out(self.standing(), self.store().end())
             || (self.store().last() == 0 && self.origin() == 0 && !self.may_found)
             || (self.peers.len() == 1 && self.standing().is_blank())
+            || !self.may_back(self.anchoring)
             || self.store().awaited_batch().is_some();
         if is_due && !is_barred {
             self.restart_timer();
             self.tally = Tally::new(self.raft.term, StateRole::Follower, self.peers.len(), 0);
-            self.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
+            if self.peers.len() == 1 {
+                self.stand();
+            } else {
+                self.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
+            }
         }
     }
 
+    /// Asks for votes, once a quorum has said that it would give them. Raft itself would stand for the very next term.
+    fn stand(&mut self) {
+        self.raft.term = rules::next_term(self.raft.term, self.start) - 1;
+        self.raft.campaign(CAMPAIGN_ELECTION);
+        self.absorb();
+    }
+
     fn restart_timer(&mut self) {
-        self.timer.restart(self.raft.term - self.led_term.unwrap_or(self.first_term));
+        let led = rules::elections(self.led_term.unwrap_or(self.first_term));
+        self.timer.restart(rules::elections(self.raft.term) - led);
     }
 
     pub fn begin_batch(&mut self) -> Option<Batch> {
@@ -355,7 +379,7 @@ impl Node {
             self.restart_timer();
         }
         if role == StateRole::Leader {
-            tracing::info!("leading the {} log in term {term}", log_name(self.log));
+            tracing::info!("leading the {} log after election {}", log_name(self.log), rules::elections(term));
             self.led_term = Some(term);
         }
         self.tally = Tally::new(term, role, self.peers.len(), self.store().last());
@@ -413,7 +437,8 @@ impl Node {
             leads: self.leads(),
             standing: self.standing(),
             end: self.store().end(),
-            trim: self.store().summary().trim,
+            anchoring: self.anchoring_to_show(),
+            trim: self.store().trim_point(),
             room: self.room(),
         };
         let (to_start, echo) = to.map_or((0, 0), |to| (to.start, to.clock));

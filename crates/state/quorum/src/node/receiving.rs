@@ -75,11 +75,12 @@ impl Node {
     }
 
     fn learn(&mut self, from: &Profile) {
-        if from.end > self.store().end() {
+        if from.end > self.store().end() && from.anchoring.may_outdo() {
             self.outdone_at = self.now;
         }
         if from.origin != 0 && from.origin == self.origin() {
-            self.store_mut().allow_trim(from.trim);
+            self.store_mut().share_trim(from.trim);
+            self.hear_anchoring(from.anchoring);
         }
         if from.term > self.raft.term {
             self.raft.become_follower(from.term, 0);
@@ -120,6 +121,11 @@ impl Node {
     fn passes(&mut self, from: &Profile, body: &Body) -> bool {
         match body.kind {
             Kind::PreVote | Kind::Vote if rules::sits_out(self.standing(), body.at) => false,
+            Kind::PreVote | Kind::Vote | Kind::Append | Kind::Heartbeat | Kind::Snapshot
+                if !self.may_back(from.anchoring) =>
+            {
+                false
+            }
             Kind::PreVote => {
                 let is_loyal = self.leads() || (self.raft.leader_id != 0 && self.timer.is_loyal());
                 if !is_loyal && body.at >= self.store().end() {
@@ -139,7 +145,10 @@ impl Node {
         let seats = self.peers.len();
         let mut points = [body.at].into_iter().chain(body.frames.iter().map(Frame::at));
         let differs = |at: &Point| self.store().term_of(at.index).is_some_and(|term| term != at.term);
-        if let Some(at) = points.find(|at| at.index <= self.committed() && differs(at)) {
+        // A leader's log goes beyond all that was committed in earlier terms.
+        let last_committed = self.store().point_at(self.committed()).expect("it is in the log");
+        let beyond = Some(last_committed).filter(|it| it.term < from.end.term && it.index >= from.end.index);
+        if let Some(at) = points.find(|at| at.index <= self.committed() && differs(at)).or(beyond) {
             tracing::error!("the leader's {} log contradicts this one at position {}", log_name(self.log), at.index);
             self.contradicted_at = Some(at.index);
             return false;

@@ -7,6 +7,7 @@ use super::peers::SILENCE_TICKS;
 use crate::config::NO_ROOM;
 use crate::rules::{Standing, Weight};
 use crate::status::{Room, Status, VoterStatus};
+use crate::store::log_name;
 
 impl Node {
     pub fn status(&self) -> Status {
@@ -18,6 +19,8 @@ impl Node {
             zone: self.config.zone.clone(),
             origin: summary.origin,
             standing: self.standing(),
+            anchoring: self.anchoring,
+            awaits_newer_log: self.missing_anchor().is_some(),
             room: self.room(),
             spare_bytes: self.free_bytes.saturating_sub(self.config.margin_bytes),
             // A trim may have to wait for two checkpoints, which take longer the more has been logged.
@@ -76,6 +79,13 @@ impl Node {
         if let Some(position) = self.contradicted_at {
             Some(format!(
                 "the leader's log contradicts the committed record at position {position}; this copy is kept as it is"
+            ))
+        } else if let Some(position) = self.missing_anchor() {
+            Some(format!(
+                "its {} log lacks what the store knows of position {position}, so it waits for a coordinator with a newer \
+                 one. If there is none, it was wiped or rolled back: put the coordinators' newer disks back, run \
+                 `tidewater rebuild`, or restore a backup. To go back to a cold copy, put back its store too",
+                log_name(self.log)
             ))
         } else if self.is_stuck() {
             Some("its disk does not finish a write".into())

@@ -157,6 +157,17 @@ impl Store {
         (base.index..=self.last()).contains(&index).then(|| begun.last().unwrap_or(base).term)
     }
 
+    /// The entry at `index`, or the base if that is later.
+    pub fn point_at(&self, index: Position) -> Option<Point> {
+        let index = index.max(self.summary.base.index);
+        Some(Point { term: self.term_of(index)?, index })
+    }
+
+    /// Whether the log has this very entry, and so all before it that any other log with it has.
+    pub fn holds(&self, point: Point) -> bool {
+        self.term_of(point.index) == Some(point.term)
+    }
+
     /// Whether it is committed or not.
     pub fn last_marker(&self, seat: usize) -> &Marker {
         let committed = &self.summary.markers[seat];
@@ -292,6 +303,18 @@ impl Store {
 
     pub fn allow_trim(&mut self, before: Position) {
         self.summary.trim = self.summary.trim.max(before);
+    }
+
+    /// Takes over a peer's trim, as far as this log is known to be the one that it was meant for.
+    pub fn share_trim(&mut self, last: Point) {
+        if self.holds(last) || (self.end().term == last.term && self.last() < last.index) {
+            self.allow_trim(last.index.min(self.last()) + 1);
+        }
+    }
+
+    /// The last committed entry that may be deleted.
+    pub fn trim_point(&self) -> Point {
+        self.point_at(self.summary.trim.saturating_sub(1).min(self.summary.settled)).expect("it is in the log")
     }
 
     fn drop_trimmed(&mut self) {
@@ -437,7 +460,7 @@ impl Store {
 
     /// Whether this is the frame that the log has at that index. A checksum alone would pass another file's.
     pub fn has(&self, frame: &Frame, index: Position) -> bool {
-        frame.at().index == index && self.term_of(index) == Some(frame.at().term)
+        frame.at().index == index && self.holds(frame.at())
     }
 
     /// The sound frames at the front of `bytes`, which should begin with the one at `first`.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_host::{Address, Log, LogError, LogName, Runtime};
 use tidewater_model::Position;
 
+use super::anchor::{Anchor, host};
 use super::disk::{Contents, SimDisk, State};
 use super::world::{Process, World};
 use crate::frame::Frame;
@@ -47,6 +48,8 @@ pub struct Cluster {
     pub seats: usize,
     pub logs: Vec<LogName>,
     pub may_found: bool,
+    /// It binds the voters whose settings say so.
+    pub anchor: Arc<Mutex<Anchor>>,
     pub clients: Arc<Process>,
     pub client: Arc<Client>,
     /// Every entry that any voter has taken to be committed.
@@ -75,6 +78,7 @@ impl Cluster {
             seats,
             logs: vec![LOG],
             may_found: true,
+            anchor: Arc::default(),
             client: Arc::new(Client::new("test", addresses(seats), LOG, clients.clone(), clients.clone(), 1)),
             clients,
             committed: BTreeMap::new(),
@@ -128,6 +132,9 @@ impl Cluster {
         ));
         if self.may_found {
             voter.allow_founding();
+        }
+        if machine.config.is_anchored {
+            process.spawn(host(self.world.clone(), voter.clone(), self.anchor.clone()).boxed());
         }
         *process.service.lock() = Some(voter.clone());
         (machine.running, machine.checked) = (Some((process, voter)), 0);

@@ -19,6 +19,7 @@ use tidewater_model::hash::{mix, mix_all};
 use super::cluster::{CLIENTS, Cluster, LOG, MARGIN_BYTES, ms};
 use super::disk::Contents;
 use crate::Standing;
+use crate::rules::elections;
 
 const FAULTY_TIME: Duration = Duration::from_secs(8);
 const STEP: Duration = Duration::from_millis(5);
@@ -44,12 +45,14 @@ impl Ledger {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Tally {
-    acknowledged: u64,
-    terms: u64,
-    bad_disks: u64,
-    longest_recovery: Duration,
-    digest: u64,
+pub struct Tally {
+    pub acknowledged: u64,
+    pub terms: u64,
+    pub bad_disks: u64,
+    /// The histories in which no disk had the anchor for a while.
+    pub halts: u64,
+    pub longest_recovery: Duration,
+    pub digest: u64,
 }
 
 struct History {
@@ -166,7 +169,7 @@ impl History {
                 self.strike(leader.unwrap_or(self.below(self.cluster.seats)));
             }
         }
-        self.tally.terms = last_term;
+        self.tally.terms = elections(last_term);
     }
 
     fn start_due(&mut self, now: Duration) {
@@ -314,12 +317,12 @@ fn seats_for(seed: u64) -> usize {
     if seed % 4 == 3 { 3 } else { 5 }
 }
 
-fn campaign(seeds: Range<u64>, threads: usize) {
+pub fn campaign(run: fn(usize, u64) -> Tally, seeds: Range<u64>, threads: usize) {
     let (next, total, failed) = (AtomicU64::new(seeds.start), Mutex::new(Tally::default()), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|it| seeds.contains(it))
         {
-            let Ok(tally) = catch_unwind(|| History::run(seats_for(seed), seed)) else {
+            let Ok(tally) = catch_unwind(|| run(seats_for(seed), seed)) else {
                 println!("seed {seed} failed");
                 failed.lock().push(seed);
                 continue;
@@ -328,6 +331,7 @@ fn campaign(seeds: Range<u64>, threads: usize) {
             total.acknowledged += tally.acknowledged;
             total.terms += tally.terms;
             total.bad_disks += tally.bad_disks;
+            total.halts += tally.halts;
             total.longest_recovery = total.longest_recovery.max(tally.longest_recovery);
         }
     };
@@ -340,7 +344,7 @@ fn campaign(seeds: Range<u64>, threads: usize) {
 
 #[test]
 fn histories_with_one_bad_disk_lose_nothing_and_make_progress() {
-    campaign(0..200, 1);
+    campaign(History::run, 0..200, 1);
 }
 
 #[test]
@@ -351,7 +355,11 @@ fn a_seed_replays_exactly() {
 #[test]
 #[ignore = "takes as long as it is told to"]
 fn many_histories() {
+    long_campaign(History::run);
+}
+
+pub fn long_campaign(run: fn(usize, u64) -> Tally) {
     let number = |name: &str, default: u64| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = number("FIRST_SEED", 0);
-    campaign(first..first + number("HISTORIES", 10_000), std::thread::available_parallelism().unwrap().get());
+    campaign(run, first..first + number("HISTORIES", 10_000), std::thread::available_parallelism().unwrap().get());
 }

@@ -1,8 +1,10 @@
 //! The real voters and clients in a simulated world, on one thread. A seed replays exactly.
 
+mod anchor;
 mod cluster;
 mod disk;
 mod disks;
+mod going_back;
 mod histories;
 mod machines;
 mod model;

@@ -254,10 +254,10 @@ fn a_trim_frees_every_disk_and_a_reader_behind_it_is_told() {
     cluster.run(ms(200));
     assert!((0..3).all(|machine| cluster.disk(machine).used() < 5000));
     assert_eq!(cluster.read(&cluster.new_client(LOG), 0, last), Err(LogError::Trimmed(1)));
-    // A trim beyond the end takes nothing that is appended later.
-    cluster.trim(u64::MAX);
+    // A trim beyond the end was meant for another log, and takes nothing, now or later.
+    assert!(cluster.ask(|client| async move { client.trim_before(last + 20).await }).is_err());
     cluster.fill(30);
-    cluster.assert_nothing_lost(last + 1);
+    cluster.assert_nothing_lost(last - 10);
 }
 
 #[test]

@@ -15,14 +15,15 @@ use tidewater_backup::origin::{Exported, Origin};
 use tidewater_cluster::log::{BeforeTimeJumps, Prefix, with_whole_log};
 use tidewater_cluster::site::has_trace_of_cluster;
 use tidewater_gateway::ExportedLog;
-use tidewater_host::{Entry, Host, Log, LogError, LogName, PerLog, StoreError};
+use tidewater_host::{Entry, Host, LogError, LogName, PerLog, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{BackupsBegun, ControlState, CopiedLog, Held, Inheritance};
-use tidewater_protocol::store::Voters;
+use tidewater_protocol::control::{BackupsBegun, Checkpoint, ControlState, Held, Inheritance};
+use tidewater_protocol::store::{Voters, checkpoint_keys};
 use tidewater_storage::CompressedLog;
+use tidewater_worker::checkpoint::unlogged;
 
-use super::salvage::{SalvagedLog, SeatFolder};
+use super::salvage::{Copies, SeatFolder};
 
 /// A cluster as far as some of its voters have seen it.
 pub struct History {
@@ -45,9 +46,11 @@ impl History {
         region: Option<String>,
         accepts_loss: bool,
     ) -> Result<Self> {
-        let control = SalvagedLog::of(LogName::Control, folders, accepts_loss).await?;
-        let updates = SalvagedLog::of(LogName::Updates, folders, accepts_loss).await?;
-        let state = fold(&control).await?;
+        let control = Copies::of(LogName::Control, folders, accepts_loss).await?;
+        let updates = Copies::of(LogName::Updates, folders, accepts_loss).await?;
+        let stored = stored_anchors(host).await?;
+        let (control, state) = control.control_log(&stored).await?;
+        let updates = updates.update_log(&stored, &state).await;
         let (prefix, end) = (Prefix::of(&state), updates.end() + state.restored_cutoff());
         let (updates, control) = (Arc::new(CompressedLog::new(Arc::new(updates), false)), Arc::new(control));
         let host = with_whole_log(&Host { updates, control, ..host.clone() }, move || prefix);
@@ -70,20 +73,48 @@ impl History {
         let backups_begun = BackupsBegun::of(&notes, held.cluster, &state).after_rebuild(held.cluster, accepts_loss);
         let held = Held { log_end: end, ..held };
         let mut history = Self { host, held, state, accepts_loss, inheritance, backups_begun, lost_writes, region };
-        if let Some(lacking) = history.lacking().await? {
+        if let Some(&(log, position)) = history.lacking().await?.first() {
+            let name = if log == LogName::Updates { "update" } else { "control" };
+            let lacking = format!("these voters lack what the {name} log once had at position {position}");
             ensure!(
                 accepts_loss,
                 "{lacking}, so their disks may be old. Give every coordinator's newest disk, or give --accept-loss"
             );
             eprintln!("Going on though {lacking}.");
+            history.take_newer_checkpoint().await?;
+            let lost = history.lacking().await?.into_iter().filter(|(log, _)| *log == LogName::Updates);
+            history.lost_writes.extend(lost.map(|(_, position)| position));
             history.lost_writes.extend(history.state.lost_writes().open().map(|write| write.position));
         }
         Ok(history)
     }
 
-    /// What the store, or the control log itself, knows of that these logs lack, if anything.
-    pub async fn lacking(&self) -> Result<Option<String>> {
-        let stored = persist(async || Anchors::list(&*self.host.store).await).await.context("cannot read the store")?;
+    /// A control log that has gone back does not name the store's newest checkpoints, and its own may have been deleted.
+    async fn take_newer_checkpoint(&mut self) -> Result<()> {
+        let Self { host, held, state, .. } = self;
+        let keys = persist(async || host.store.list(checkpoint_keys::FOLDER).await).await;
+        let keys = BTreeSet::from_iter(keys.context("cannot read the store")?);
+        let known = held.checkpoints.iter().filter(|it| state.is_whole_in(it, &keys)).map(|it| it.cutoff).max();
+        let disputed = Vec::from_iter(state.replicas().iter().filter_map(|it| Some(it.dispute.as_ref()?.epoch)));
+        let is_wanted = |found: &Checkpoint| {
+            Some(found.cutoff) > known
+                && !state.has_undone_rows(found.cutoff)
+                && !disputed.contains(&found.epoch.number)
+        };
+        let get = async |key: &str| persist(async || host.store.get(key).await).await;
+        let found = unlogged::newest(held.cluster, &keys, held.settings.window, get, is_wanted).await;
+        if let Some(found) = found.context("cannot read the store")? {
+            eprintln!("The store has the graph at position {}, and the rebuild goes on from that.", found.cutoff);
+            held.log_end = held.log_end.max(found.cutoff);
+            held.checkpoints.retain(|older| older.cutoff < found.cutoff);
+            held.checkpoints.insert(0, found);
+        }
+        Ok(())
+    }
+
+    /// The positions that the store, or the control log itself, knows of and that these logs lack.
+    pub async fn lacking(&self) -> Result<Vec<(LogName, Position)>> {
+        let (stored, mut lacking) = (stored_anchors(&self.host).await?, Vec::new());
         let binding = stored.iter().filter(|anchors| anchors.binds(&self.state));
         let anchored = binding.flat_map(|anchors| LogName::BOTH.map(|log| (log, anchors.ranges[log])));
         let lost = self.state.lost_writes().open().map(|write| (LogName::Updates, LogRange::of(write)));
@@ -93,11 +124,10 @@ impl History {
         for (log, range) in anchored.chain(lost).chain([served]).sorted().dedup() {
             let is_saved = log == LogName::Updates && range.until <= saved;
             if range.until > ends[log] || (!is_saved && range.is_in(&**log.of(&self.host)).await == Ok(false)) {
-                let name = if log == LogName::Updates { "update" } else { "control" };
-                return Ok(Some(format!("these voters lack what the {name} log once had at position {}", range.until)));
+                lacking.push((log, range.until));
             }
         }
-        Ok(None)
+        Ok(lacking)
     }
 
     /// A backup of all of it.
@@ -183,25 +213,13 @@ impl Origin for History {
     }
 }
 
+async fn stored_anchors(host: &Host) -> Result<Vec<Anchors>> {
+    persist(async || Anchors::list(&*host.store).await).await.context("cannot read the store")
+}
+
 /// A cluster that has saved no checkpoint need have left nothing in its store.
 async fn may_be_own_store(host: &Host, state: &ControlState) -> Result<bool> {
     let voters = Voters::of(state);
     let looking = persist(async || has_trace_of_cluster(&*host.store, &voters).await);
     Ok(voters.checkpoint_keys.is_empty() || looking.await.context("cannot read the store")?)
-}
-
-/// The state at the end of the control log, from its beginning or from its last snapshot.
-async fn fold(log: &SalvagedLog) -> Result<ControlState> {
-    let (mut reader, mut copy) = (log.read_after(log.first() - 1), CopiedLog::default());
-    let mut unread = None;
-    for position in log.first()..=log.end() {
-        match reader.next().await {
-            Ok(entry) => copy.push(&entry)?,
-            Err(LogError::Unavailable(why)) => return Err(anyhow!(why)),
-            Err(_) => unread = unread.or(Some(position)),
-        }
-    }
-    let lacking = |position| anyhow!("no voter can give position {position} of the control log; restore a backup");
-    let state = copy.fold().map_err(lacking)?;
-    if state.position() < log.end() { Err(lacking(unread.unwrap_or(log.first()))) } else { Ok(state) }
 }

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidewater_backup::Plan;
-use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest, persist};
+use tidewater_backup::archive::{Archive, Backup, INHERITANCE, LOST_WRITES, Manifest, persist};
 use tidewater_backup::{self as backup, restore};
 use tidewater_coordinator::REPLACEMENT_WAIT;
 use tidewater_model::Position;
@@ -98,6 +98,7 @@ pub async fn back_up(
     let earlier = Archive::open(place.clone())?.read().await.ok();
     let is_current = |it: &Manifest| {
         (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped)
+            && it.objects.contains_key(LOST_WRITES) != plan.lost_writes.is_empty()
             && it.objects.get(INHERITANCE).copied() == plan.inheritance.map(|own| Digest::of(&own.encode()))
     };
     if !earlier.is_some_and(|it| is_current(&it.manifest)) {
@@ -114,7 +115,7 @@ pub async fn back_up(
     if old.may_be_copies {
         tokio::time::sleep(REPLACEMENT_WAIT).await;
         ensure!(
-            accepts_loss || history.lacking().await?.is_none(),
+            accepts_loss || history.lacking().await?.is_empty(),
             "the old cluster has gone on meanwhile. Stop its coordinators, and run this again with their newest disks"
         );
     }

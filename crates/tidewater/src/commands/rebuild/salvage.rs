@@ -1,18 +1,18 @@
 //! One history of a log, out of the folders of voters that are not running.
 //!
-//! Of a majority of the voters, the one whose log ends last has every acknowledged record. The others fill in what that
-//! one has trimmed or cannot read, as far as they are known to agree with it.
+//! Of a majority of the voters, the one whose log ends last has every acknowledged record. But disks that have gone back
+//! may have held elections of their own since. So copies are first held against what the log is known to have had.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use async_trait::async_trait;
-use bytes::Bytes;
 use itertools::Itertools;
-use tidewater_host::{Disk, Entry, Log, LogError, LogName, LogReader};
-use tidewater_model::Position;
-use tidewater_quorum::SeatReader;
+use tidewater_host::{Disk, LogName};
+use tidewater_node::seat::copy::{LogCopy, SalvagedLog, anchored};
+use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::control::ControlState;
 use tidewater_quorum::rules::majority;
 use tokio::runtime::Handle;
 
@@ -37,32 +37,32 @@ impl SeatFolder {
     }
 }
 
-/// A log that can only be read. Its readers go on after a record that no voter can give.
-pub struct SalvagedLog {
-    name: LogName,
-    /// Each with the last position at which it is known to agree with the first.
-    sources: Vec<(Arc<dyn Disk>, Position)>,
-    first: Position,
-    end: Position,
-}
+/// The copies of one log, of which the first ends last.
+pub struct Copies(Vec<LogCopy>);
 
-impl SalvagedLog {
-    /// Fails unless the folders are sure to have every acknowledged record.
+impl Copies {
+    /// Fails unless the folders are enough to have every acknowledged record.
     pub async fn of(name: LogName, folders: &[SeatFolder], accepts_loss: bool) -> Result<Self> {
-        let (mut copies, mut absences) = (Vec::new(), Vec::new());
+        let (mut copies, mut paths, mut absences) = (Vec::new(), Vec::new(), Vec::new());
         for folder in folders {
-            match SeatReader::open(Arc::clone(&folder.disk), name).await {
-                Ok(copy) if copy.seating().origin != 0 => copies.push((folder, copy)),
+            match LogCopy::open(&folder.disk, name).await {
+                Ok(copy) if copy.seat.seating().origin != 0 => {
+                    copies.push(copy);
+                    paths.push(folder.path.display());
+                }
                 Ok(_) => absences.push(format!("{}: it has no records", folder.path.display())),
                 Err(error) => absences.push(format!("{}: {error}", folder.path.display())),
             }
         }
-        let paths = || copies.iter().map(|(folder, _)| folder.path.display()).join(", ");
-        let are_alike = copies.iter().map(|(_, copy)| copy.seating().origin).all_equal();
-        ensure!(are_alike, "these folders have different clusters' logs; leave out the older: {}", paths());
-        copies.sort_by_key(|(_, copy)| std::cmp::Reverse(copy.end()));
+        let are_alike = copies.iter().map(|copy| copy.seat.seating().origin).all_equal();
+        ensure!(
+            are_alike,
+            "these folders have different clusters' logs; leave out the older: {}",
+            paths.iter().join(", ")
+        );
+        copies.sort_by_key(|copy| Reverse(copy.seat.end()));
         let absences = absences.iter().map(|absence| format!("\n  {absence}")).join("");
-        let Some((_, best)) = copies.first() else {
+        let Some(seats) = copies.first().map(|copy| copy.seat.seating().seats) else {
             bail!(
                 "no voter of the log can be read, and nothing has been changed. Give the coordinators' folders with --voter, \
                  or restore a backup. Logs that have yet to be converted need the `rebuild` of the release that wrote \
@@ -70,8 +70,8 @@ impl SalvagedLog {
             );
         };
         // A disk that has been emptied or damaged, and has not caught up since, may have had more.
-        let sound = copies.iter().filter(|(_, copy)| !copy.standing().is_blank());
-        let (counted, seats) = (sound.unique_by(|(_, copy)| copy.seating().seat).count(), best.seating().seats);
+        let sound = copies.iter().filter(|copy| !copy.seat.standing().is_blank());
+        let counted = sound.unique_by(|copy| copy.seat.seating().seat).count();
         ensure!(
             counted >= majority(seats) || accepts_loss,
             "it takes the disks of {} of the {seats} voters to be sure of every acknowledged update, and {counted} can be \
@@ -79,80 +79,43 @@ impl SalvagedLog {
              --accept-loss or restore a backup{absences}",
             majority(seats)
         );
-        let agreed =
-            |copy: &SeatReader| if copy.end().term == best.end().term { copy.last() } else { copy.committed() };
-        let sources = copies.iter().map(|(folder, copy)| (Arc::clone(&folder.disk), agreed(copy))).collect();
-        let first = copies.iter().map(|(_, copy)| copy.first()).fold(best.first(), Position::min);
-        Ok(Self { name, sources, first, end: best.last() })
+        Ok(Self(copies))
     }
 
-    /// The first position that any voter has.
-    pub fn first(&self) -> Position {
-        self.first
+    /// The log as each copy has it, in their order.
+    fn histories(&self) -> impl Iterator<Item = SalvagedLog> {
+        self.0.iter().map(|copy| copy.filled_from(self.0.iter().filter(|other| !std::ptr::eq(*other, copy))))
     }
 
-    pub fn end(&self) -> Position {
-        self.end
-    }
-}
-
-fn read_only() -> LogError {
-    LogError::Untrustworthy("the old voters can only be read".into())
-}
-
-#[async_trait]
-impl Log for SalvagedLog {
-    async fn append(&self, _: Bytes) -> Result<Position, LogError> {
-        Err(read_only())
-    }
-
-    async fn end_hint(&self) -> Result<Position, LogError> {
-        Ok(self.end)
-    }
-
-    async fn check_appends(&self) -> Result<(), LogError> {
-        Err(read_only())
-    }
-
-    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
-        let sources = self.sources.iter().map(|(disk, agreed)| (Arc::clone(disk), *agreed, None)).collect();
-        Box::new(Reader { name: self.name, sources, position })
-    }
-
-    async fn trim_before(&self, _: Position) -> Result<(), LogError> {
-        Err(read_only())
-    }
-}
-
-struct Reader {
-    name: LogName,
-    /// Each is opened when it is first needed.
-    sources: Vec<(Arc<dyn Disk>, Position, Option<SeatReader>)>,
-    position: Position,
-}
-
-#[async_trait]
-impl LogReader for Reader {
-    async fn next(&mut self) -> Result<Entry, LogError> {
-        self.position += 1;
-        let (position, mut is_trimmed) = (self.position, true);
-        for (disk, _, copy) in self.sources.iter_mut().filter(|(_, agreed, _)| position <= *agreed) {
-            let copy = match copy {
-                Some(copy) => copy,
-                None => match SeatReader::open(Arc::clone(disk), self.name).await {
-                    Ok(opened) => copy.insert(opened),
-                    Err(error) => return Err(LogError::Unavailable(error.to_string())),
-                },
+    /// The control log that has the anchors, or else the one that has seen most updates served, and its state.
+    pub async fn control_log(&self, stored: &[Anchors]) -> Result<(SalvagedLog, ControlState)> {
+        let mut lacking = Vec::new();
+        for log in self.histories() {
+            let state = match log.fold().await {
+                // A shorter one is no stand-in for one that is damaged.
+                Err(error) if lacking.is_empty() => return Err(error),
+                Err(_) => continue,
+                Ok(state) => state,
             };
-            is_trimmed &= position < copy.first();
-            if copy.skip_to(position)
-                && let Ok(Some(entry)) = copy.next().await
-            {
-                return Ok(entry);
+            let ranges = anchored(stored, &state, LogName::Control);
+            if !ranges.is_empty() && !log.lacks(&state, &ranges).await {
+                return Ok((log, state));
             }
+            lacking.push((log, state));
         }
-        let damaged = || LogError::Untrustworthy(format!("every copy of the record at position {position} is damaged"));
-        Err(if is_trimmed { LogError::Trimmed(position) } else { damaged() })
+        Ok(lacking.into_iter().min_by_key(|(_, state)| Reverse(state.declared().cutoff)).expect("there is a copy"))
+    }
+
+    /// The update log that has what was served and what was anchored, or as much of that as any has.
+    pub async fn update_log(&self, stored: &[Anchors], state: &ControlState) -> SalvagedLog {
+        let declared = state.declared();
+        let served =
+            Vec::from_iter(declared.record_id.map(LogRange::of).into_iter().chain([LogRange::empty(declared.cutoff)]));
+        let (ranges, mut judged) = (anchored(stored, state, LogName::Updates), Vec::new());
+        for log in self.histories() {
+            judged.push(((log.lacks(state, &served).await, log.lacks(state, &ranges).await), log));
+        }
+        judged.into_iter().min_by_key(|(lacks, _)| *lacks).expect("there is a copy").1
     }
 }
 
@@ -161,6 +124,8 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
+    use tidewater_host::{Log, LogError};
+    use tidewater_model::Position;
     use tidewater_quorum::{SeatWriter, Seating};
 
     use super::*;
@@ -187,7 +152,8 @@ mod tests {
             }
             fs::write(segment, bytes)?;
         }
-        let log = SalvagedLog::of(LogName::Updates, &folders, accepts_loss).await?;
+        let copies = Copies::of(LogName::Updates, &folders, accepts_loss).await?;
+        let log = copies.update_log(&[], &ControlState::default()).await;
         let (mut reader, mut history) = (log.read_after(0), String::new());
         for _ in 0..log.end() {
             history.push(match reader.next().await {

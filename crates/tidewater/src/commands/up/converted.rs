@@ -142,7 +142,7 @@ impl Surroundings<'_> {
                 settings.cluster.log = Some(rebuilds.current(seating.log()?)?);
                 let host = node::host(&settings, None)?;
                 old_seats.insert(self.take_seats(&settings).await?).await_leaders(&host).await?;
-                witnesses = Witnesses::Some(Vec::new());
+                witnesses = Witnesses::None;
                 host
             }
         };

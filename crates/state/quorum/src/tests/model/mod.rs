@@ -26,10 +26,13 @@ const ONE_BAD_DISK: Bounds = Bounds {
     has_rivals: false,
     has_reader: false,
     vouches: false,
+    has_anchor: false,
     waiting: Waiting::InVain,
     omission: None,
 };
 const TWO_BAD_DISKS: Bounds = Bounds { harms: 2, bad_at_once: 2, old_at_once: 2, ..ONE_BAD_DISK };
+const ALL_OF_THREE: Bounds =
+    Bounds { seats: 3, harms: 3, bad_at_once: 3, old_at_once: 3, has_anchor: true, ..ONE_BAD_DISK };
 
 fn breach(bounds: Bounds) -> Option<Breach> {
     let checker = bounds.checker().spawn_dfs().join();
@@ -103,6 +106,21 @@ fn a_mistaken_operator_loses_nothing_while_the_others_are_up() {
 fn empty_disks_found_no_second_log() {
     let new = Bounds { seats: 3, is_new: true, elections: 2, records: 0, markers: 0, ..ONE_BAD_DISK };
     assert_safe(new, &[]);
+}
+
+#[test]
+fn any_number_of_old_disks_keep_the_anchor_or_halt() {
+    assert_safe(ALL_OF_THREE, &[Omission::Anchor, Omission::AnchorsPosition]);
+}
+
+#[test]
+fn most_of_five_disks_may_go_back_and_keep_the_anchor_or_halt() {
+    assert_safe(Bounds { seats: 5, records: 0, ..ALL_OF_THREE }, &[]);
+}
+
+#[test]
+fn old_disks_use_no_term_of_the_history_that_they_have_lost() {
+    assert_safe(Bounds { elections: 2, records: 0, ..ALL_OF_THREE }, &[Omission::DrawnTerms]);
 }
 
 /// What the manual says is beyond the log.

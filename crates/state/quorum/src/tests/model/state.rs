@@ -3,7 +3,7 @@
 
 use std::iter::successors;
 
-use crate::rules::{Point, Standing};
+use crate::rules::{Anchoring, Point, Standing};
 
 /// A place in [`State::entries`]. An entry also stands for the log that ends with it.
 pub type EntryId = u8;
@@ -84,6 +84,8 @@ pub struct State {
     pub campaigns: Vec<Campaign>,
     /// The last entry that any leader has committed.
     pub committed: EntryId,
+    /// The last that the store has been told of.
+    pub anchored: EntryId,
     pub stale_end: Option<StaleEnd>,
     pub harms: u8,
     pub records: u8,
@@ -96,6 +98,8 @@ pub enum Breach {
     Contradiction,
     /// A term has had two leaders, whose logs Raft would take for one.
     TermLedTwice,
+    /// A leader has committed an entry that does not follow the store's anchor.
+    AnchorLost,
     /// A reader has been told an end that lies before what was committed when it asked.
     StaleRead,
 }
@@ -126,6 +130,19 @@ impl State {
             Claim::InDoubt => Standing::InDoubt,
             Claim::Vouched => Standing::Vouched,
             Claim::Sure(marker) => Standing::Sure { marker: self.point(marker) },
+        }
+    }
+
+    /// A start looks at the store. A voter that is sure may have done so long ago, and goes by what it has committed since.
+    pub fn anchoring(&self, machine: Machine) -> Anchoring {
+        match machine.claim {
+            Claim::Sure(_) => {
+                let known = self.path(machine.log).find(|id| self.has(self.committed, *id));
+                Anchoring::Holds(self.point(known.unwrap()))
+            }
+            Claim::Blank if machine.log == 0 => Anchoring::Unbound,
+            _ if self.has(machine.log, self.anchored) => Anchoring::Holds(self.point(self.anchored)),
+            _ => Anchoring::Lacks { position: self.point(self.anchored).index },
         }
     }
 

@@ -3,7 +3,7 @@
 use stateright::{Model, Property};
 
 use super::state::{Breach, CAMPAIGNS_MAX, Campaign, Claim, Entry, EntryId, Harm, Machine, Seat, StaleEnd, State};
-use crate::rules::{self, Note, Progress, Standing, Weight, Word};
+use crate::rules::{self, Anchoring, Note, Progress, Standing, Weight, Word};
 
 /// A seat, and one of its two machines.
 type Place = (usize, usize);
@@ -36,6 +36,10 @@ pub enum Omission {
     EverySeat,
     /// When every seat agrees, it does not matter how many are blank.
     SoundMajority,
+    DrawnTerms,
+    Anchor,
+    /// A voter takes the word of one that looked at the store long ago.
+    AnchorsPosition,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +59,8 @@ pub struct Bounds {
     pub has_reader: bool,
     /// Whether an operator vouches for disks, bad as they are.
     pub vouches: bool,
+    /// Whether the store is told of a record before the disks go bad. Only that one must then be kept.
+    pub has_anchor: bool,
     pub waiting: Waiting,
     pub omission: Option<Omission>,
 }
@@ -82,6 +88,7 @@ pub enum Step {
         up_to: EntryId,
     },
     Commit(Place),
+    Anchor,
     /// It starts with the disk that it had when its log ended there, or with an empty one.
     GoBack {
         place: Place,
@@ -129,6 +136,15 @@ impl Bounds {
         rules::weigh(standing, last_marker, has_waited)
     }
 
+    fn may_back(&self, state: &State, voter: Machine, leader: Machine) -> Option<()> {
+        let (own, log) = match (state.anchoring(voter), state.anchoring(leader)) {
+            _ if !self.has_anchor || self.omits(Omission::Anchor) => return Some(()),
+            (Anchoring::Lacks { .. }, log) if self.omits(Omission::AnchorsPosition) => (Anchoring::Unanswered, log),
+            both => both,
+        };
+        rules::may_back(state.standing(voter.claim), own, log).then_some(())
+    }
+
     /// How far a quorum has agreed to a candidate or a leader.
     fn agreed(&self, state: &State, place: Place, counter: Machine) -> u64 {
         let id = counter.campaign.unwrap() as usize;
@@ -167,6 +183,7 @@ impl Bounds {
             Step::Stand { candidate, term } => {
                 let (id, machine) = (state.campaigns.len() as u8, *state.machine(candidate));
                 (!rules::sits_out(state.standing(machine.claim), state.point(machine.log))).then_some(())?;
+                self.may_back(state, machine, machine)?;
                 *state.machine(candidate) = Machine { term, vote: Some(id), campaign: Some(id), ..machine };
                 state.campaigns.push(Campaign { term, has_won: false, committed: None });
                 state.seats[candidate.0].campaigns |= 1 << id;
@@ -196,6 +213,7 @@ impl Bounds {
             Step::Copy { leader, follower, up_to } => {
                 let (leader, index) = (*state.machine(leader), state.entries[up_to as usize].index);
                 let machine = *state.machine(follower);
+                self.may_back(state, machine, leader)?;
                 let log = if state.has(machine.log, up_to) { machine.log } else { up_to };
                 let vote = machine.vote.filter(|_| machine.term == leader.term);
                 *state.machine(follower) = Machine { term: leader.term, vote, log, campaign: None, ..machine };
@@ -212,9 +230,14 @@ impl Bounds {
                 if state.has(entry, state.committed) {
                     state.committed = entry;
                 } else if !state.has(state.committed, entry) {
-                    state.broken = Some(Breach::Contradiction);
+                    match (self.has_anchor, state.has(entry, state.anchored)) {
+                        (false, _) => state.broken = Some(Breach::Contradiction),
+                        (true, false) => state.broken = Some(Breach::AnchorLost),
+                        (true, true) => state.committed = entry,
+                    }
                 }
             }
+            Step::Anchor => state.anchored = state.committed,
             Step::GoBack { place, to, keeps_note } => {
                 self.harm(state, place.0, if to.is_some() { Harm::Old } else { Harm::Empty })?;
                 let (before, mut after) = (*state.machine(place), started_with(state, to));
@@ -259,6 +282,7 @@ impl Bounds {
 
     fn vote(&self, state: &mut State, voter: Place, candidate: Place) -> Option<()> {
         let (machine, asking) = (*state.machine(voter), *state.machine(candidate));
+        self.may_back(state, machine, asking)?;
         let is_repeated = rules::is_repeated_vote(machine.term.into(), machine.vote.is_some(), asking.term.into());
         // This much is Raft's.
         let is_same_seat = |id: u8| state.seats[candidate.0].campaigns >> id & 1 == 1;
@@ -333,6 +357,7 @@ impl Model for Bounds {
             entries: vec![Entry { parent: None, term, index: term }],
             campaigns: vec![Campaign { term, has_won: true, committed: Some(0) }],
             committed: 0,
+            anchored: 0,
             stale_end: None,
             harms: 0,
             records: 0,
@@ -346,9 +371,15 @@ impl Model for Bounds {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let next_term = state.campaigns.iter().map(|campaign| campaign.term + 1).max().unwrap();
+        // Where few disks go bad, the other rules must do even if two candidates draw the same term.
+        let draws = self.has_anchor && !self.omits(Omission::DrawnTerms);
+        let last_term = if draws { self.elections as u8 + 1 } else { next_term };
+        let is_free = |term: &u8| !draws || state.campaigns.iter().all(|campaign| campaign.term != *term);
+        steps.extend((self.has_anchor && state.harms == 0).then_some(Step::Anchor));
         for (place, machine) in state.machines().filter(|_| state.broken.is_none()) {
             // It may have heard of any term so far.
-            let terms = (machine.term + 1..=next_term).filter(|_| state.campaigns.len() <= self.elections);
+            let terms =
+                (machine.term + 1..=last_term).filter(|_| state.campaigns.len() <= self.elections).filter(is_free);
             steps.extend(terms.map(|term| Step::Stand { candidate: place, term }));
             self.steps_of_campaign(state, place, machine, steps);
             self.steps_of_disk(state, place, machine, steps);
