@@ -369,7 +369,7 @@ class Client:
         return list_files(self._gateways)
 
     def undo_import(self, name: str, *others: str, accept_loss: bool = False) -> int:
-        """Takes the files of these names or sources out again, and keeps all other writes. It needs an admin's token.
+        """Takes the files of these names, paths or sources out again, and keeps all other writes. It needs an admin.
 
         Returns the position from which results lack them. This client's next read waits for that, which takes a replay.
         It is `Refused` with 409 if another file or a stream has left calls out for them, unless you `accept_loss`.

@@ -1,5 +1,6 @@
 """Listing the files that a cluster has imported, and undoing them."""
 
+import os
 from urllib.parse import quote
 
 import msgspec
@@ -36,12 +37,18 @@ def list_files(gateways: Gateways) -> list[ImportedFile]:
     return msgspec.json.decode(gateways.request("/v1/imports", {}).data, type=_Files).files
 
 
+def _canonical(name: str) -> str:
+    """A name or a source as it is, and a path with the canonical folder that the cluster knows it by."""
+    folder, last = os.path.split(name)
+    return os.path.join(os.path.realpath(folder), last) if folder else name
+
+
 def undo_files(gateways: Gateways, name: str, others: tuple[str, ...], accept_loss: bool) -> int:
     """Returns the position from which results lack these files."""
 
     def post(**options: object) -> int:
-        body = msgspec.json.encode({"with": others, "accept_loss": accept_loss, **options})
-        answer = gateways.request(f"/v1/imports/{quote(name, safe='')}/undo", {}, body)
+        body = msgspec.json.encode({"with": [_canonical(other) for other in others], "accept_loss": accept_loss, **options})
+        answer = gateways.request(f"/v1/imports/{quote(_canonical(name), safe='')}/undo", {}, body)
         return msgspec.json.decode(answer.data, type=_Files).position
 
     # With that position, a retry cannot undo a later file of the same name.

@@ -106,7 +106,13 @@ impl Graph {
     }
 
     fn is_withheld(&self, source: &Source) -> bool {
-        self.withheld.iter().any(|(file, positions)| file == source && positions.contains(&self.position))
+        let is_undone =
+            self.withheld.iter().any(|(file, positions)| file == source && positions.contains(&self.position));
+        // Staged rows count once a replacement has ended their stage, until their file is undone.
+        match source.as_str().strip_prefix("staged:").filter(|file| file.starts_with("import:")) {
+            Some(staged) => !is_undone || self.withheld.iter().any(|(file, _)| file.as_str() == staged),
+            None => is_undone,
+        }
     }
 
     /// Skips the log up to `position`, where stream time was `time` and these ids had been seen. The graph as of there
@@ -255,9 +261,8 @@ impl Graph {
             Record::Advance(time) => self.advance(*time),
             Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
             Record::Source(change) => {
-                if let SourceChange::Undo(undo) = change {
-                    self.undone.extend(undo.files.iter().map(|file| (file.source.clone(), file.began..self.position)));
-                }
+                let undone = change.undone_sources().into_iter();
+                self.undone.extend(undone.map(|file| (file.source, file.began..self.position)));
                 self.ids.apply(self.position, change);
             }
         }

@@ -75,7 +75,7 @@ impl Ids {
     /// Whether this is a batch whose writer has not seen the last change of the files, and whose times meet some file's.
     /// An undo must have seen that change, and lose no skipped call unasked.
     pub(crate) fn is_outdated(&self, record: &Record) -> bool {
-        if let Record::Source(SourceChange::Undo(undo)) = record {
+        if let Record::Source(SourceChange::Undo(undo) | SourceChange::Replace { undo, .. }) = record {
             let is_relied_on = undo.files.iter().any(|file| self.spans.relied_on.contains(&file.source));
             return undo.based_on < self.files_changed_at || (is_relied_on && !undo.accepts_loss);
         }
@@ -102,7 +102,7 @@ impl Ids {
                 matches!(chunk.imported, Some((Imported::Refuse, times)) if self.spans.meet_a_file(times))
                     && (chunk.seq..chunk.seq + chunk.rows).any(|seq| is_new(&chunk.source, seq))
             }
-            Record::Source(SourceChange::FilesWithSpans { spans, .. }) => {
+            Record::Source(SourceChange::FilesWithSpans { spans, .. } | SourceChange::Replace { spans, .. }) => {
                 spans.iter().any(|(_, span)| self.spans.meet_streams(*span))
             }
             _ => false,
@@ -200,6 +200,17 @@ impl Ids {
                     );
                     self.spans.held.remove(&file.source);
                     self.spans.relied_on.remove(&file.source);
+                }
+            }
+            SourceChange::Replace { undo, files, spans } => {
+                if undo.files.iter().any(|file| self.spans.relied_on.contains(&file.source)) {
+                    self.spans.relied_on.extend(spans.iter().map(|(source, _)| source.clone()));
+                }
+                self.apply(position, &SourceChange::Undo(undo.clone()));
+                self.note_files(position, files);
+                self.spans.held.extend(spans.iter().cloned());
+                for (source, file) in files.iter().filter(|(_, file)| file.rows() > 0) {
+                    self.close(source, 0, file.rows() - 1);
                 }
             }
             SourceChange::Claim { .. } | SourceChange::FilesWithSpans { .. } => {}

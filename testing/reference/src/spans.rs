@@ -21,7 +21,8 @@ pub(crate) struct Spans {
 impl Spans {
     pub(crate) fn is_stream(&self, source: &Source) -> bool {
         let name = source.as_str().strip_prefix("lost:").unwrap_or(source.as_str());
-        !(name.starts_with("import:") && Source::new(name).is_ok_and(|file| self.files.contains(&file)))
+        let is_file = name.starts_with("import:") && Source::new(name).is_ok_and(|file| self.files.contains(&file));
+        !is_file && !source.as_str().starts_with("staged:import:")
     }
 
     pub(crate) fn meet_a_file(&self, [first, last]: [Time; 2]) -> bool {

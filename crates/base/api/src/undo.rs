@@ -11,6 +11,9 @@ pub struct ImportList {
     pub position: u64,
     /// In the order of their imports.
     pub files: Vec<ListedImport>,
+    /// No undo can take stream time back before this. So a call that has left the window by then never counts again.
+    #[serde(default)]
+    pub settled_time: u32,
 }
 
 /// An imported file. It has exactly one of `undoable_until`, `obstacle` and `undone_at`.
@@ -39,7 +42,7 @@ pub struct ListedImport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct UndoOptions {
-    /// The names or sources of further files, which go in the same replay.
+    /// The names, paths or sources of further files, which go in the same replay.
     pub with: Vec<String>,
     /// Names mean the files that had been imported by this position. With it, a retry never undoes a later file of the same name.
     pub as_of: Option<u64>,
@@ -47,6 +50,10 @@ pub struct UndoOptions {
     pub accept_loss: bool,
     /// Only refuse what an undo would refuse.
     pub dry_run: bool,
+    /// For `tidewater import --replaces`: new files that take their place in the same step. All rows of each must have been
+    /// written under `staged:` and its source, from the id 0 on. If any file has changed since `based_on`, the answer is 412.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaced_by: Option<crate::ImportedFiles>,
 }
 
 /// The files that are undone.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{FileIndex, IndexRun, Source, Time};
 
@@ -70,6 +71,11 @@ impl Provenance {
     /// The most files that are listed as leaned on.
     pub const LEANS_ON_MAX: usize = 16;
 
+    /// What is kept of the canonical path of a folder.
+    pub fn hash_of_folder(path: &[u8]) -> u64 {
+        xxh3_64(path)
+    }
+
     /// Notes that rows are left out because this file has them.
     pub fn lean_on(&mut self, file: &Source) {
         if self.leans_on.len() < Self::LEANS_ON_MAX {
@@ -128,11 +134,23 @@ impl RowClaim {
     pub const LINES_MAX: usize = 66;
     /// and how many of them are kept for good.
     pub const LINES_KEPT: usize = 8;
+    /// More ids than any file has rows.
+    const TURN_IDS: u64 = 2 * Self::RUNS_MAX as u64 * IndexRun::ROWS;
 
     /// A closing below this id [revokes](Self::revoke) a claim of this `seq_offset`. No file has so many rows, so it shuts
     /// out every one that is on its way.
     pub fn revoked_below(seq_offset: u64) -> u64 {
         seq_offset.saturating_add(Self::RUNS_MAX as u64 * IndexRun::ROWS + 1)
+    }
+
+    /// The same for an importer that takes another's turn away. The claim then [shows](Self::has_lost_its_turn) that.
+    pub fn turn_taken_below(seq_offset: u64) -> u64 {
+        Self::revoked_below(seq_offset).checked_next_multiple_of(Self::TURN_IDS).unwrap_or(u64::MAX)
+    }
+
+    /// Whether another importer has revoked it, and not an operator who does without the remaining rows.
+    pub fn has_lost_its_turn(&self) -> bool {
+        self.seq_offset > 0 && self.seq_offset.saturating_add(self.rows).is_multiple_of(Self::TURN_IDS)
     }
 
     /// Gives up the rows that are not applied, since their ids have been closed from `lowest_open` to just `below`.
@@ -274,6 +292,28 @@ impl KnownFile {
     pub fn source_of_file(source: &Source) -> Option<Source> {
         let name = source.as_str().strip_prefix("lost:").unwrap_or(source.as_str());
         name.starts_with(Self::SOURCE_PREFIX).then(|| Source::new(name).ok())?
+    }
+
+    /// What is kept of a file's name. One that is too long ends in a hash, so that it is no other file's.
+    pub fn kept_name(name: &str) -> String {
+        if name.len() <= Self::NAME_BYTES_MAX {
+            return name.into();
+        }
+        let end = format!("~{:016x}", xxh3_64(name.as_bytes()));
+        format!("{}{end}", &name[..name.floor_char_boundary(Self::NAME_BYTES_MAX - end.len())])
+    }
+
+    /// Whether this is its name, or the canonical path from which it was imported.
+    pub fn is_called(&self, given: &str) -> bool {
+        let Some((folder, name)) = given.rsplit_once('/') else { return self.name == Self::kept_name(given) };
+        let folder = Provenance::hash_of_folder(if folder.is_empty() { b"/" } else { folder.as_bytes() });
+        self.name == Self::kept_name(name) && self.provenance.as_ref().is_some_and(|it| it.folder == folder)
+    }
+
+    /// Whether two files were imported from one path. Earlier releases kept only the name.
+    pub fn has_path_of(&self, other: &Self) -> bool {
+        let folders = self.provenance.as_ref().zip(other.provenance.as_ref());
+        self.name == other.name && folders.is_none_or(|(own, other)| own.folder == other.folder)
     }
 
     /// The longest name.

@@ -53,6 +53,9 @@ pub enum SourceChange {
     FilesWithSpans { based_on: Position, files: Vec<(Source, KnownFile)>, spans: Vec<(Source, [Time; 2])> },
     /// Takes files out of the graph, and frees their spans and their sources.
     Undo(Undo),
+    /// The same, and makes others known in their place, with the spans that they take. All their rows have been staged, and
+    /// no file has had their sources, whose ids count as used. It does nothing at all if a stream has supplied a second of a span.
+    Replace { undo: Undo, files: Vec<(Source, KnownFile)>, spans: Vec<(Source, [Time; 2])> },
 }
 
 impl SourceChange {

@@ -135,7 +135,7 @@ pub struct Batch {
     /// Who sent its marks, when and why. Only a gateway fills this in.
     #[serde(default)]
     pub note: Option<Box<MarkNote>>,
-    /// What an earlier release's feed had held its calls against. If that is out of date, the batch has no effect and uses no id. Only a
+    /// What a gateway or an earlier release's feed had held its calls against. If that is out of date, the batch has no effect and uses no id. Only a
     /// [`Record`](crate::Record) stores it.
     #[serde(skip)]
     pub based_on: Option<Screening>,

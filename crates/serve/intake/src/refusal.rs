@@ -91,9 +91,9 @@ impl From<Void> for Refusal {
         let conflict = |with, detail| Self { conflict: Some(with), ..Self::new(StatusCode::CONFLICT, detail) };
         match void {
             // The next attempt is judged by the new owners, and told why.
-            Void::ShutOut | Void::Outdated => {
-                Self::unavailable("a source has gone to another writer while this write was on its way; try again")
-            }
+            Void::ShutOut | Void::Outdated => Self::unavailable(
+                "a source has gone to another writer, or the files have changed, while this write was on its way; try again",
+            ),
             Void::MeetsFile { index, name, span } => {
                 let (row, [first, last]) = (index.map(|index| index + 1), span.map(date));
                 let (calls, remedy) = match row {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_graph::IdIndex;
 use tidewater_host::Runtime;
 use tidewater_model::time_jump::{WAITING_CALLS_MAX, stride};
-use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, MarkNote, Record, SourceChange, Time, Window};
+use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, KnownFile, MarkNote, Record, SourceChange, Time, Window};
 use tidewater_placement::LoadReport;
 use tidewater_programs::Schema;
 
@@ -158,7 +158,7 @@ pub struct Demand {
     pub unflags: u64,
     /// Its expiries.
     pub expiries: u64,
-    /// Whether its inserts are taken while memory is full, since they count only once older calls have left the window.
+    /// Whether its inserts are taken while memory is full, since they count only once older calls have gone.
     pub makes_room: bool,
     /// The time of its earliest insert, if it is a batch.
     earliest: Option<Time>,
@@ -179,7 +179,10 @@ pub struct Demand {
 impl Demand {
     /// That of a record which takes so many bytes in the log, not counting any gaps that its updates open.
     pub fn of(record: &Record, logged_bytes: usize) -> Self {
-        let mut demand = Self { updates: record.updates(), ..Self::default() };
+        // A replacement may be what frees memory, and its rows take none until then.
+        let is_staged = |source| KnownFile::staged_under(source).is_some();
+        let makes_room = record.first_source().is_some_and(is_staged) && record.sources().into_iter().all(is_staged);
+        let mut demand = Self { updates: record.updates(), makes_room, ..Self::default() };
         match record {
             Record::Batch(batch) => {
                 let mut ends = EndCounts::default();
@@ -222,6 +225,11 @@ impl Demand {
         demand.with_vertices(2 * demand.inserts)
     }
 
+    /// That of so many inserts, of which nothing else is known.
+    pub fn of_inserts(inserts: u64) -> Self {
+        Self { updates: inserts, inserts, vertices: 2 * inserts, ..Self::default() }
+    }
+
     /// The same, if its inserts are known to make only so many vertices, and not two each.
     pub fn with_vertices(self, vertices: u64) -> Self {
         Self { vertices, ..self }
@@ -244,7 +252,7 @@ impl Demand {
         let lead = earliest.saturating_sub(summary.stream_time.time);
         let ends_every_call = lead >= window.saturating_add(Window::new(window).step());
         let has_some_room = summary.room_bytes(OTHERS_PERCENT).is_some_and(|room| room > 0);
-        Self { makes_room: ends_every_call || (lead > stride(window) && has_some_room), ..self }
+        Self { makes_room: self.makes_room || ends_every_call || (lead > stride(window) && has_some_room), ..self }
     }
 
     /// The same on the workers of `summary`, with the programs that they run.

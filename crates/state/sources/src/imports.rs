@@ -1,11 +1,13 @@
 //! What importers have said of their sources: which imports are open, and which file each source stands for.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{FileIndex, Import, IndexRun, KnownFile, Position, RowClaim, Screening, Source, Time};
+use tidewater_model::{
+    FileIndex, Import, IndexRun, KnownFile, Position, Provenance, RowClaim, Screening, Source, Time,
+};
 
 /// An importer that dies never ends its import, so half are forgotten once there are more than this.
 const OPEN_MAX: usize = 256;
@@ -105,7 +107,11 @@ impl Imports {
     }
 
     pub(super) fn undo(&mut self, position: Position, source: &Source, closed_below: u64) {
-        self.files.insert(source.clone(), Arc::new(KnownFile::undone(self.name_of(source), closed_below)));
+        // Its path goes on naming it, and so never comes to mean another file.
+        let folder = self.files.get(source).and_then(|file| Some(file.provenance.as_ref()?.folder));
+        let provenance = folder.map(|folder| Provenance { folder, ..Provenance::default() });
+        let stub = KnownFile { provenance, ..KnownFile::undone(self.name_of(source), closed_below) };
+        self.files.insert(source.clone(), Arc::new(stub));
         self.files_changed_at = position;
     }
 
@@ -123,6 +129,10 @@ impl Imports {
 
     pub(super) fn claim(&self, source: &Source) -> Option<&RowClaim> {
         self.files.get(source)?.claim.as_ref()
+    }
+
+    pub(super) fn rows_of(&self, source: &Source) -> u64 {
+        self.files.get(source).map_or(0, |file| file.rows())
     }
 
     /// The runs that have been [forgotten](Self::expire_indexes) are given as empty ones.
@@ -143,9 +153,11 @@ impl Imports {
         self.files.get(source).map_or_else(|| source.to_string(), |file| file.name.clone())
     }
 
-    /// Whether a source brings the rows of a known file. Its name does not show that, since any writer may choose it.
+    /// Whether a source brings the rows of a known file, or stages some. The name of a file's own does not show that, since
+    /// any writer may choose it.
     pub fn brings_a_file(&self, source: &Source) -> bool {
         KnownFile::source_of_file(source).is_some_and(|source| self.files.contains_key(&source))
+            || KnownFile::staged_under(source).is_some()
     }
 
     /// The sources of all files.
@@ -174,8 +186,10 @@ impl Imports {
         self.files_changed_at
     }
 
+    /// The latest files keep theirs, since an undo may bring their calls back.
     pub(super) fn expire_indexes(&mut self, expired: Time) {
-        for file in self.files.values_mut() {
+        let latest = BTreeSet::from_iter(&self.sampled);
+        for (_, file) in self.files.iter_mut().filter(|(source, _)| !latest.contains(source)) {
             if file.index.is_some_and(|index| index.latest <= expired) && !file.runs().is_empty() {
                 Arc::make_mut(file).claim.iter_mut().for_each(|claim| claim.runs = Vec::new());
             }

@@ -22,6 +22,7 @@ mod tests;
 mod timeline;
 mod times;
 mod undo;
+mod unfinished;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -312,6 +313,7 @@ impl Sources {
                 self.note_files(position, based_on, files);
             }
             SourceChange::Undo(undo) => self.undo(position, undo),
+            SourceChange::Replace { undo, files, spans } => self.replace(position, undo, files, spans),
         }
     }
 
@@ -443,14 +445,6 @@ impl Sources {
         if self.seen().any(|(source, _)| !self.imports.brings_a_file(&source)) {
             self.appendix.streamed.add_roughly([0, latest]);
         }
-    }
-
-    /// If a file has claimed rows that have been neither applied nor given up, the id below which all its rows are.
-    pub fn unfinished_below(&self, file: &Source) -> Option<u64> {
-        let claim = self.imports.claim(file).filter(|claim| claim.rows > 0)?;
-        let below = claim.seq_offset.saturating_add(claim.rows);
-        let ids = claim.seq_offset..=below - 1;
-        (self.repeats_among(file, &ids) != [ids]).then_some(below)
     }
 
     fn seen_of(&self, source: Option<Source>) -> &Seen {

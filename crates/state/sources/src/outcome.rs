@@ -91,7 +91,8 @@ impl Sources {
 
     fn note_latest_call(&mut self, position: Position, source: &Source, time: Time) {
         let file = KnownFile::source_of_file(source).filter(|file| self.imports.is_known(file));
-        self.timeline.note_call(position, file, time);
+        let stage = KnownFile::staged_under(source).map(|_| source.clone());
+        self.timeline.note_call(position, file.or(stage), time);
     }
 
     /// Takes in the next record as the leader does, without applying its updates to anything.
@@ -109,7 +110,7 @@ impl Sources {
                 return Ok(tally);
             }
             Record::Bulk(chunk) => return Ok(self.admit_chunk(position, &chunk).1),
-            Record::Source(change @ SourceChange::Undo(_)) => {
+            Record::Source(change) if change.undo().is_some() => {
                 self.apply(position, change);
                 self.timeline.date_again();
             }
@@ -132,8 +133,8 @@ impl Sources {
             Record::Bulk(chunk @ BulkChunk { imported: Some((Imported::Refuse, span)), .. }) => {
                 self.file_met_by_chunk(chunk, *span)
             }
-            Record::Source(SourceChange::Undo(undo)) => self.void_of_undo(undo),
-            Record::Source(change) => streams_met_by(change, |span| self.supply.streamed_within(span)),
+            Record::Source(change) => (change.undo().and_then(|undo| self.void_of_undo(undo)))
+                .or_else(|| streams_met_by(change, |span| self.supply.streamed_within(span))),
             _ => None,
         };
         void.map_or(Ok(()), Err)
@@ -252,7 +253,10 @@ impl Sources {
 }
 
 fn streams_met_by(change: &SourceChange, streamed_within: impl Fn([Time; 2]) -> Option<[Time; 2]>) -> Option<Void> {
-    let SourceChange::FilesWithSpans { files, spans, .. } = change else { return None };
+    let (SourceChange::FilesWithSpans { files, spans, .. } | SourceChange::Replace { files, spans, .. }) = change
+    else {
+        return None;
+    };
     let (source, streamed) = spans.iter().find_map(|(source, span)| Some((source, streamed_within(*span)?)))?;
     let name = files.iter().find(|(own, _)| own == source).map(|(_, file)| file.name.clone());
     Some(Void::MeetsStreams { name: name.unwrap_or_default(), streamed })

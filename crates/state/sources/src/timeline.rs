@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Forget, Forgetting, Forgotten, Position, Source, Time, VertexId};
+use tidewater_model::{Forget, Forgetting, Forgotten, KnownFile, Position, Source, Time, VertexId};
 
 /// Earlier releases remembered only so many numbers, and their records keep that meaning.
 const RELEASED_NUMBERS_MAX: usize = 100_000;
@@ -84,7 +84,7 @@ impl Timeline {
     /// Takes note of the latest of some new calls, which this file has brought, or else a stream.
     pub(super) fn note_call(&mut self, position: Position, file: Option<Source>, time: Time) {
         let Some(file) = file else { return self.streamed = self.streamed.max(Some(time)) };
-        self.imported = self.imported.max(Some(time));
+        self.imported = self.imported.max(Some(time).filter(|_| KnownFile::staged_under(&file).is_none()));
         let steps = self.files.entry(file).or_default();
         match steps.last_mut() {
             Some((_, latest)) if *latest >= time => {}
@@ -117,13 +117,25 @@ impl Timeline {
 
     pub(super) fn undo(&mut self, file: &Source) {
         self.files.remove(file);
-        self.imported = self.files.values().filter_map(|steps| Some(steps.last()?.1)).max();
+        self.imported = self.counted_steps().map(|step| step.1).max();
+    }
+
+    /// Has the calls that were staged for a file count, from the positions at which they were logged.
+    pub(super) fn end_stage(&mut self, file: &Source) {
+        let steps = KnownFile::stage_of(file).and_then(|stage| self.files.remove(&stage));
+        self.files.extend(steps.map(|steps| (file.clone(), steps)));
+        self.imported = self.counted_steps().map(|step| step.1).max();
+    }
+
+    fn counted_steps(&self) -> impl Iterator<Item = (Position, Time)> {
+        let counted = self.files.iter().filter(|(source, _)| KnownFile::staged_under(source).is_none());
+        counted.flat_map(|(_, steps)| steps).copied()
     }
 
     /// Gives each forget the date that it would have had without the files that have been undone.
     pub(super) fn date_again(&mut self) {
+        let mut steps = Vec::from_iter(self.counted_steps());
         let Some(forgotten) = self.forgotten.as_mut().filter(|_| !self.provisional.is_empty()) else { return };
-        let mut steps = Vec::from_iter(self.files.values().flatten().copied());
         steps.sort_unstable();
         (1..steps.len()).for_each(|at| steps[at].1 = steps[at].1.max(steps[at - 1].1));
         let forgotten = Arc::make_mut(forgotten);

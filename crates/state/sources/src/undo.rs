@@ -70,6 +70,12 @@ impl Sources {
         self.imports.files().map(standing).collect()
     }
 
+    /// Whether any file has been undone after this position.
+    pub fn has_undo_after(&self, position: Position) -> bool {
+        self.imports.files_changed_at() > position
+            && self.file_history.lives.values().any(|life| life.undone > Some(position))
+    }
+
     /// Takes note that a stream has skipped calls, from the first of these seconds to the last.
     pub(super) fn note_skipped_calls(&mut self, [first, last]: [Time; 2]) {
         let holders = self.supply.files().filter(|(_, span)| span[0] <= last && first <= span[1]);
@@ -80,6 +86,27 @@ impl Sources {
         let is_relied_on = |file: &UndoneFile| self.file_history.relied_on.contains(&file.source);
         let loses_calls = !undo.accepts_loss && undo.files.iter().any(is_relied_on);
         (loses_calls || !self.imports.is_unchanged_since(undo.based_on)).then_some(Void::Outdated)
+    }
+
+    pub(super) fn replace(
+        &mut self,
+        position: Position,
+        undo: Undo,
+        files: Vec<(Source, KnownFile)>,
+        spans: Vec<(Source, [Time; 2])>,
+    ) {
+        // What a stream has skipped for the old files is now the new ones' to keep.
+        let is_relied_on = undo.files.iter().any(|file| self.file_history.relied_on.contains(&file.source));
+        self.undo(position, undo);
+        for (source, span) in spans {
+            self.supply.widen(&source, span);
+            self.file_history.relied_on.extend(is_relied_on.then_some(source));
+        }
+        for (source, file) in files.iter().filter(|(_, file)| file.rows() > 0) {
+            self.admit(source, 0..=file.rows() - 1);
+            self.timeline.end_stage(source);
+        }
+        self.note_files(position, position, files);
     }
 
     pub(super) fn undo(&mut self, position: Position, undo: Undo) {

@@ -190,9 +190,15 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
     assert_imported(&cluster, &["late", "--not-streamed"]);
 }
 
+/// An index stays for as long as an undo could bring its calls back.
+async fn start_without_undos(window: &str) -> Cluster {
+    let folder = tempfile::tempdir().unwrap();
+    start(&[&OPTIONS[..], &[window, &super::undo::with_settings(&folder, "undo_size = '0B'")]].concat()).await
+}
+
 #[tokio::test]
 async fn indexes_are_deleted_once_their_calls_have_left_the_window() {
-    let cluster = start(&[&OPTIONS[..], &["--window", "1000s"]].concat()).await;
+    let cluster = start_without_undos("--window=1000s").await;
     for first in (1..=4).map(|file| file * 100_000) {
         write_calls(&cluster, "calls", first..first + 100);
         assert_imported(&cluster, &["calls"]);
@@ -288,7 +294,7 @@ async fn a_false_file_keeps_no_import_out() {
 #[tokio::test]
 async fn no_key_of_a_call_outlasts_it_by_more_than_a_step_in_the_store_or_by_a_window_in_the_leader() {
     const DAY: u32 = 86_400;
-    let cluster = start(&[&OPTIONS[..], &["--window=7d"]].concat()).await;
+    let cluster = start_without_undos("--window=7d").await;
     write_busy(&cluster, "month", (0..30 * 24).map(|hour| u64::from(100 * DAY) + hour * 3_600));
     assert_imported(&cluster, &["month"]);
     let earliest_key = || {
@@ -302,6 +308,18 @@ async fn no_key_of_a_call_outlasts_it_by_more_than_a_step_in_the_store_or_by_a_w
     };
     assert!(runs().await[0].calls.is_some());
 
+    // The leader spares the latest files.
+    for first in (0..KnownFile::SAMPLED_MAX).step_by(KnownFile::PER_RECORD_MAX) {
+        let file = KnownFile {
+            versions: vec![tidewater_model::FileVersion { rows: 1, hash: [0; 2] }],
+            ..KnownFile::default()
+        };
+        let files = (first..first + KnownFile::PER_RECORD_MAX)
+            .map(|it| (Source::new(format!("other-{it}")).unwrap(), file.clone()));
+        let others =
+            ImportedFiles { based_on: u64::MAX, files: files.collect(), not_streamed: false, span_ends: [].into() };
+        cluster.client().note_files(&others).await.unwrap();
+    }
     write_busy(&cluster, "later", (0..10 * 24).map(|hour| u64::from(130 * DAY) + hour * 3_600));
     assert_imported(&cluster, &["later"]);
     assert_eq!(runs().await, [IndexRun::default()]);

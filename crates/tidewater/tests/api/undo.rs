@@ -12,6 +12,8 @@ use super::restore::{await_checkpoint, files};
 use super::trimming::trim_past;
 use super::*;
 
+mod replacements;
+
 const START: u32 = 1_600_000_000;
 const DAY: u32 = 86_400;
 const WINDOWED: [&str; 3] = ["--window=7d", "--until=2020-12-01", "--checkpoint-interval=100ms"];
@@ -66,7 +68,7 @@ fn stored(cluster: &Cluster, part: &str) -> Vec<PathBuf> {
     found
 }
 
-fn with_settings(folder: &tempfile::TempDir, gateway: &str) -> String {
+pub fn with_settings(folder: &tempfile::TempDir, gateway: &str) -> String {
     let path = folder.path().join("settings.toml");
     fs::write(&path, format!("[gateway]\n{gateway}")).unwrap();
     format!("--config={}", path.display())
@@ -286,12 +288,18 @@ async fn a_store_that_has_lost_what_an_undo_needs_costs_only_the_undo() {
     assert!(refusal.contains("the store has lost some records"), "{refusal}");
     fs::create_dir_all(copies[0].parent().unwrap()).unwrap();
     copies.iter().for_each(|copy| fs::write(copy, "damaged").unwrap());
+    // The frozen worker cannot halt the cluster before a stream has written into the span that the undo frees.
+    let worker = cluster.node("worker-0");
+    worker.freeze();
     let position = cluster.client().undo_import("wrong", UndoOptions::default()).await.unwrap().position;
+    cluster.client().write(&Batch::numbered(Source::new("switch").unwrap(), 0, [insert(1, 901, 1, 50)])).await.unwrap();
+    worker.thaw();
     let advice = format!("`tidewater skip {position} --accept-loss`");
     eventually("the cluster to halt", async || run(&cluster, &["status"]).unwrap_or_else(|it| it).contains(&advice))
         .await;
     super::wrong_dates::follow_advice(&cluster, &advice);
-    assert_eq!(edges(&cluster).await, expected);
+    let (streamed, others): (Vec<_>, Vec<_>) = edges(&cluster).await.into_iter().partition(|edge| edge[1] == 901);
+    assert_eq!((streamed.len(), others), (1, expected));
     assert!(listed(&cluster, "wrong").await.undone_at.is_none());
     assert!(run(&cluster, &["verify"]).unwrap().contains("no difference found"));
 }

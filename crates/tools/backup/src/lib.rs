@@ -26,7 +26,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_command::connection::Connection;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
-use tidewater_model::{Omission, Position, Record, SourceChange};
+use tidewater_model::{Omission, Position, Record};
 use tidewater_past::SavedFile;
 use tidewater_protocol::control::{
     BackupsBegun, Choices, Declaration, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules,
@@ -205,7 +205,7 @@ pub async fn write(
 /// checkpoint, unless the undo came about as it was taken.
 fn omit_undo_of_saved_rows(record: Record, saved: Position) -> Record {
     match &record {
-        Record::Source(SourceChange::Undo(undo)) if undo.files.iter().any(|file| file.began <= saved) => {
+        Record::Source(change) if change.undone_sources().iter().any(|file| file.began <= saved) => {
             let reason =
                 "it undoes an import that the checkpoint still has; try again once results show the undo".into();
             Record::Omitted(Omission { reason, may_lose_updates: true, is_accepted: false })

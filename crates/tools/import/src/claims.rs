@@ -12,11 +12,11 @@ use tidewater_client::{Client, ImportedFiles};
 use tidewater_model::{IndexRun, Inserts, KnownFile, RowClaim, Source, Time};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::compare::SharedRows;
 use super::index::{self, Omission, RunBuilder, Unusable};
-use super::known::{KnownFiles, Target};
+use super::known::{Entry, KnownFiles, Target};
 use super::row::GoodRow;
 use super::send::{Block, Outbox};
 
@@ -53,8 +53,10 @@ impl std::ops::AddAssign for Counts {
 #[derive(Clone, Copy, Default)]
 pub struct Horizon {
     pub window: Option<Time>,
-    /// The latest time whose calls have all left the window.
+    /// The latest time whose calls have all left the window, and cannot come back beside this import's.
     pub expired: Option<Time>,
+    /// The same, unless an undo takes stream time back.
+    pub expired_now: Option<Time>,
 }
 
 /// What rows are claimed on.
@@ -87,13 +89,7 @@ pub async fn claim_all(
     counts: &mut Counts,
     outbox: &mut Outbox,
 ) -> Result<()> {
-    let (sender, mut groups) = mpsc::channel(1);
-    let mut grouper = Grouper { client: client.clone(), horizon, group: Group::default(), rows: 0, sender };
-    let work = Vec::from_iter(targets.iter().cloned().zip(shared));
-    let reading = spawn_blocking(move || {
-        work.iter().enumerate().try_for_each(|(number, (target, shared))| grouper.read(target, shared, number > 0))?;
-        grouper.flush()
-    });
+    let (mut groups, reading) = read_groups(client, targets, shared, horizon);
     while let Some(group) = groups.recv().await {
         index::store(client, group.objects).await?;
         if group.waits {
@@ -111,6 +107,57 @@ pub async fn claim_all(
     reading.await?
 }
 
+/// Stores the index of the targets' rows, and gives them to `outbox` under their stages. Returns what is to be claimed.
+pub async fn stage_all(
+    client: &Client,
+    targets: &[Target],
+    shared: Vec<SharedRows>,
+    horizon: Horizon,
+    outbox: &mut Outbox,
+) -> Result<(BTreeMap<Source, KnownFile>, Counts)> {
+    let (mut groups, reading) = read_groups(client, targets, shared, horizon);
+    let (mut files, mut counts) = (BTreeMap::new(), Counts::default());
+    while let Some(mut group) = groups.recv().await {
+        index::store(client, group.objects).await?;
+        for block in &mut group.blocks {
+            block.source = KnownFile::stage_of(&block.source).context("the source is too long")?;
+        }
+        outbox.send(group.blocks).await?;
+        files.append(&mut group.files);
+        counts += group.counts;
+    }
+    reading.await?.map(|()| (files, counts))
+}
+
+fn read_groups(
+    client: &Client,
+    targets: &[Target],
+    shared: Vec<SharedRows>,
+    horizon: Horizon,
+) -> (mpsc::Receiver<Group>, JoinHandle<Result<()>>) {
+    let (sender, groups) = mpsc::channel(1);
+    let mut grouper = Grouper { client: client.clone(), horizon, group: Group::default(), rows: 0, sender };
+    let work = Vec::from_iter(targets.iter().cloned().zip(shared));
+    let reading = spawn_blocking(move || {
+        work.iter().enumerate().try_for_each(|(number, (target, shared))| grouper.read(target, shared, number > 0))?;
+        grouper.flush()
+    });
+    (groups, reading)
+}
+
+/// What is said of some of the targets' files, as of the position 0.
+pub fn describe(files: BTreeMap<Source, KnownFile>, targets: &[Target], not_streamed: bool) -> ImportedFiles {
+    let noted = targets.iter().filter(|target| files.contains_key(&target.source));
+    let span_ends = noted.filter_map(|target| Some((target.source.clone(), target.file.span_end()?))).collect();
+    ImportedFiles { based_on: 0, files, not_streamed, span_ends }
+}
+
+/// Whether the targets must be compared again, now that this file has changed.
+pub fn is_in_the_way(targets: &[Target], source: &Source, entry: &Entry) -> bool {
+    // Nothing is left to tell whether a file that has been undone met a target.
+    targets.iter().any(|own| own.source == *source || own.meets(entry) || entry.file.is_undone())
+}
+
 pub struct Outcome {
     pub has_effect: bool,
     /// Whether another importer has changed a target's file, or one that meets it.
@@ -125,9 +172,7 @@ pub async fn note(
     targets: &[Target],
     not_streamed: bool,
 ) -> Result<Outcome> {
-    let noted = targets.iter().filter(|target| files.contains_key(&target.source));
-    let span_ends = noted.filter_map(|target| Some((target.source.clone(), target.file.span_end()?))).collect();
-    let mut record = ImportedFiles { based_on: 0, files, not_streamed, span_ends };
+    let mut record = describe(files, targets, not_streamed);
     loop {
         record.based_on = known.position;
         let now = KnownFiles::read(client, client.note_files(&record).await?).await?;
@@ -135,11 +180,8 @@ pub async fn note(
             now.entries.get(source).zip(record.files.get(source)).is_some_and(|(now, own)| now.is_alike(own))
         };
         let has_effect = record.files.keys().all(is_as_noted);
-        let is_overtaken = now.changed_since(known).any(|(source, entry)| {
-            // Nothing is left to tell whether a file that has been undone met a target.
-            let is_met = |own: &Target| own.source == *source || own.meets(entry) || entry.file.is_undone();
-            !(has_effect && is_as_noted(source)) && targets.iter().any(is_met)
-        });
+        let is_overtaken = (now.changed_since(known))
+            .any(|(source, entry)| !(has_effect && is_as_noted(source)) && is_in_the_way(targets, source, entry));
         *known = now;
         if has_effect || is_overtaken {
             return Ok(Outcome { has_effect, is_overtaken });
@@ -159,11 +201,12 @@ struct Grouper {
 
 impl Grouper {
     fn read(&mut self, target: &Target, shared: &SharedRows, follows_another: bool) -> Result<()> {
-        let Target { file, source, entry } = target;
+        let Target { file, source, entry, .. } = target;
         let mut described = entry.file.clone();
-        let mut claim = described.claim.take().unwrap_or_default();
+        let mut claim = RowClaim { rows: target.logged_rows(), ..described.claim.take().unwrap_or_default() };
+        let as_inherited = if entry.has_ids() { Omission::SameId } else { Omission::SameCall };
         ensure!(
-            claim.runs.len() as u64 == entry.claimed().div_ceil(IndexRun::ROWS),
+            claim.runs.len() as u64 == claim.rows.div_ceil(IndexRun::ROWS),
             "{}: it goes on from {}, and only the token that imported that may continue it",
             file.path().display(),
             entry.file.name.escape_debug()
@@ -177,10 +220,13 @@ impl Grouper {
         let mut calls = Inserts::default();
         let mut counts = Counts::default();
         file.read_batches(|batch| {
-            for row in batch.iter().filter(|row| row.number >= entry.claimed()) {
-                let omission = shared.omission(row.number);
+            for row in batch.iter().filter(|row| row.number >= target.logged_rows()) {
+                let is_inherited = row.number < entry.claimed();
+                let omission = if is_inherited { Some(as_inherited) } else { shared.omission(row.number) };
                 builder.add(row, omission);
-                counts.add_row(row, omission);
+                if !is_inherited {
+                    counts.add_row(row, omission);
+                }
                 row.add_to(&mut calls, omission.is_none());
                 let end = row.number + 1;
                 if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {
@@ -241,7 +287,7 @@ pub async fn reindex(
     client: &Client,
     known: &KnownFiles,
     target: &Target,
-    Horizon { window, expired }: Horizon,
+    Horizon { window, expired, .. }: Horizon,
 ) -> Result<KnownFile> {
     let entry = &known.entries[&target.source];
     let file = target.file.clone();

@@ -29,7 +29,7 @@ use super::sorter::{Occurrence, Sorter};
 const TIME_GRAIN: Time = 16;
 
 /// The rows of one file that the cluster has had.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct SharedRows {
     by_id: FixedBitSet,
     by_call: FixedBitSet,
@@ -386,7 +386,7 @@ impl Files<'_> {
     /// Whether a target's old rows, and its own index, must take part. They cancel out unless some rows were left out,
     /// or some index does not say which were.
     fn counts_old_rows(&self, target: &Target) -> bool {
-        self.has_surplus || target.entry.file.runs().iter().any(|run| run.has_left_out)
+        self.has_surplus || target.inherited.is_some() || target.entry.file.runs().iter().any(|run| run.has_left_out)
     }
 }
 

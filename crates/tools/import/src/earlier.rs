@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::compare::compare;
 use super::file::CheckedFile;
-use super::known::{Entry, KnownFiles};
+use super::known::{Entry, KnownFiles, Versions};
 use super::search::Probes;
 use super::session::EqualRows;
 
@@ -105,7 +105,7 @@ fn ensure_same_zone(file: &CheckedFile, known: &KnownFiles, probes: &Probes) -> 
 
 /// Whether no other file has any of this one's new rows, as one would if they had been set aside, mended and imported.
 fn has_only_unknown_calls(client: &Client, known: &KnownFiles, file: &CheckedFile) -> Result<bool> {
-    let targets = known.assign(std::slice::from_ref(file))?;
+    let targets = known.assign(std::slice::from_ref(file), Versions::OfOnePath)?;
     let comparison = Handle::current().block_on(compare(client, known, &targets, false, None));
     Ok(comparison.is_ok_and(|found| found.same_calls.is_empty() && found.maybe_released.is_empty()))
 }

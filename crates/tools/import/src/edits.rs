@@ -36,7 +36,9 @@ pub async fn ensure_none(
     expired: Option<Time>,
 ) -> Result<()> {
     for (number, target) in new_files(targets) {
-        for (source, other) in known.holders(expired).filter(|(source, _)| **source != target.source) {
+        for (source, other) in
+            known.holders(expired).filter(|(source, it)| **source != target.source && !inherits(target, it))
+        {
             let pair = Pair { target, shared: &comparison.shared[number], other, equal_rows, expired };
             if let Some(change) = pair.possible_change() {
                 pair.ensure_not_changed(client, source, change).await?;
@@ -64,7 +66,7 @@ pub fn ensure_none_among(
     expired: Option<Time>,
 ) -> Result<()> {
     for (number, target) in new_files(targets) {
-        for (earlier, other) in targets[..number].iter().enumerate() {
+        for (earlier, other) in targets[..number].iter().enumerate().filter(|(_, it)| !inherits(target, &it.entry)) {
             let pair = Pair { target, shared: &comparison.shared[number], other: &other.entry, equal_rows, expired };
             if pair.is_suspect(comparison.rows_shared(number, Holder::Target(earlier))) {
                 let mut rows = OtherRows::default();
@@ -80,7 +82,11 @@ pub fn ensure_none_among(
 
 /// A file that continues a known one has all of its rows.
 fn new_files(targets: &[Target]) -> impl Iterator<Item = (usize, &Target)> {
-    targets.iter().enumerate().filter(|(_, target)| target.entry.claimed() == 0)
+    targets.iter().enumerate().filter(|(_, target)| target.logged_rows() == 0)
+}
+
+fn inherits(target: &Target, other: &Entry) -> bool {
+    target.inherited.is_some() && target.begins_with(other)
 }
 
 /// A new file, and one that it may be an edit of.
@@ -184,10 +190,8 @@ impl Pair<'_> {
         self.target.entry.file.name == self.other.file.name
     }
 
-    /// Earlier releases kept only the name.
     fn has_same_path(&self) -> bool {
-        let folders = self.target.entry.file.provenance.as_ref().zip(self.other.file.provenance.as_ref());
-        self.has_same_name() && folders.is_none_or(|(own, other)| own.folder == other.folder)
+        self.target.entry.file.has_path_of(&self.other.file)
     }
 
     /// For each of the other file's sampled lines, whether the target has it.
@@ -223,7 +227,7 @@ impl Pair<'_> {
         target.file.read_batches(|batch| {
             batch.iter().filter(|row| Some(row.call.time) > self.expired).try_for_each(|row| {
                 own_rows += 1;
-                if self.shared.omission(row.number).is_none() {
+                if row.number >= target.entry.claimed() && self.shared.omission(row.number).is_none() {
                     brought += 1;
                     first_brought.get_or_insert(row.number);
                     brings_among_theirs |= (theirs.earliest..=theirs.latest).contains(&row.call.time);

@@ -14,7 +14,6 @@ use tidewater_model::{
     Time,
 };
 use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::reading::Reading;
 use super::rejects::Rejects;
@@ -394,10 +393,8 @@ impl CheckedFile {
 
     /// What the cluster is to remember of it, if it is the first version of a file and no row is claimed yet.
     pub fn describe(&self) -> KnownFile {
-        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
-        let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
         KnownFile {
-            name,
+            name: KnownFile::kept_name(&self.path.file_name().unwrap_or_default().to_string_lossy()),
             versions: Vec::from_iter(self.version()),
             provenance: Some(self.provenance()),
             samples: None,
@@ -408,12 +405,9 @@ impl CheckedFile {
 
     /// The part of that which says how it is imported.
     pub fn provenance(&self) -> Provenance {
-        // The file itself may be a link, such as one that always leads to the latest export.
-        let folder = std::path::absolute(&self.path).unwrap_or_default().with_file_name("");
-        let folder = folder.canonicalize().unwrap_or(folder);
         let are_few = self.early_calls.len() <= Provenance::EARLY_CALLS_MAX;
         Provenance {
-            folder: xxh3_64(folder.as_os_str().as_encoded_bytes()),
+            folder: Provenance::hash_of_folder(folder_of(&self.path).as_os_str().as_encoded_bytes()),
             reading: self.reading().into_kept(),
             contents: [(self.summary.rows, self.contents())].into(),
             early_calls: if are_few { self.early_calls.clone() } else { BTreeSet::new() },
@@ -463,6 +457,15 @@ impl Summary {
             self.old = Some(self.old.map_or((1, time), |(rows, latest)| (rows + 1, latest.max(time))));
         }
     }
+}
+
+/// The canonical path of a file's folder, as far as that still exists. The file itself may be a link, such as one that always
+/// leads to the latest export.
+pub fn folder_of(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_default();
+    let folder = path.parent().unwrap_or(&path);
+    let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(folder.strip_prefix(above).ok()?));
+    folder.ancestors().find_map(resolve).unwrap_or_else(|| folder.into()).components().collect()
 }
 
 /// Works side by side. The error is that of the first bad file, and not of the quickest.

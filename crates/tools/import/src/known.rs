@@ -1,12 +1,13 @@
 //! The files that the cluster has had, and which of their sources each file of an import belongs to.
 //!
-//! A file's source is named after its first version. A later version continues that source only if it begins with all
-//! of the latest one. Any other is a new file, whose rows are compared with those of the rest.
+//! A file's source is named after its first version. A later version continues that source only if it has the same
+//! path, and begins with all of the latest one. Any other is a new file, whose rows are compared with those of the rest. If
+//! it begins with all of another file it *inherits* those rows: it leaves them out, and an undo of it leaves them in.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
 use tidewater_client::{Client, SourceStatus};
 use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, RowClaim, Source, Time};
@@ -14,6 +15,7 @@ use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, Ro
 use super::compare::SharedRows;
 use super::file::CheckedFile;
 use super::reading::Reading;
+use super::replace::Attempt;
 use super::row::GoodRow;
 
 /// No two zones are more seconds apart.
@@ -43,8 +45,20 @@ pub struct Entry {
 pub struct Target {
     pub file: CheckedFile,
     pub source: Source,
-    /// As the cluster has it, but with this file among its versions.
+    /// As the cluster has it, but with this file among its versions, and with any inherited rows as claimed and applied.
     pub entry: Entry,
+    /// If it inherits rows, how many the log has a claim to.
+    pub inherited: Option<u64>,
+}
+
+/// Which known files a file that begins with one is a version of.
+#[derive(Clone, Copy)]
+pub enum Versions<'a> {
+    /// Any, where nothing can be undone.
+    OfAnyPath,
+    OfOnePath,
+    /// None, since all new rows are to be staged.
+    Replacing(&'a Attempt),
 }
 
 impl Entry {
@@ -156,6 +170,54 @@ impl Target {
         row.number >= self.entry.claimed() && !row.is_old && shared.omission(row.number).is_none()
     }
 
+    /// How many of its rows the log has a claim to.
+    pub fn logged_rows(&self) -> u64 {
+        self.inherited.unwrap_or(self.entry.claimed())
+    }
+
+    /// Whether it begins with all of this other file.
+    pub fn begins_with(&self, other: &Entry) -> bool {
+        other.file.versions.last().is_some_and(|latest| self.file.findings().versions.contains_key(latest))
+    }
+
+    /// Leaves out the longest other file that it begins with, as far as the cluster or the `earlier` targets have that.
+    fn inherit(&mut self, entries: &BTreeMap<Source, Entry>, earlier: &[Self]) -> Result<()> {
+        let rows_of = |source: &Source, other: &Entry| match earlier.iter().find(|it| it.source == *source) {
+            Some(earlier) => earlier.rows().max(other.applied),
+            None => other.applied,
+        };
+        let others = entries.iter().filter(|(source, other)| {
+            **source != self.source && other.file.rows() < self.rows() && self.begins_with(other)
+        });
+        let longest = others.map(|(source, other)| (rows_of(source, other), source, other)).max_by_key(|it| it.0);
+        let claimed = self.entry.claimed();
+        let Some((rows, from, other)) = longest.filter(|it| it.0 > claimed && self.entry.applied == claimed) else {
+            return Ok(());
+        };
+        let version = *other.file.versions.last().expect("it begins with that");
+        other.ensure_same_contents(&self.file, version, self.file.findings().versions[&version])?;
+        let went_on_otherwise = |it: &&Entry| {
+            it.file.has_path_of(&self.entry.file)
+                && it.file.provenance.as_ref().is_some_and(|it| it.leans_on.contains(from))
+                && it.file.rows() > rows
+                && it.file.versions.last() != self.entry.file.versions.last()
+                && !self.begins_with(it)
+        };
+        if let Some(edited) = entries.values().find(went_on_otherwise) {
+            bail!(
+                "{}: it is an edit of {}: both begin with {}, and go on with other rows. A corrected row would count beside \
+                 the one that it corrects. Give --replaces and the edited file's name, or give this export a name of its own",
+                self.file.path().display(),
+                edited.describe(),
+                other.file.name.escape_debug()
+            );
+        }
+        self.entry.file.claim.iter_mut().for_each(|claim| claim.rows = rows);
+        self.entry.file.provenance.iter_mut().for_each(|provenance| provenance.lean_on(from));
+        (self.entry.applied, self.inherited) = (rows, Some(claimed));
+        Ok(())
+    }
+
     pub fn has_unclaimed_rows(&self) -> bool {
         self.entry.claimed() < self.rows()
     }
@@ -246,7 +308,7 @@ impl KnownFiles {
     }
 
     /// Gives each file with rows its source. Of several versions of one file, only the longest becomes a target.
-    pub fn assign(&self, files: &[CheckedFile]) -> Result<Vec<Target>> {
+    pub fn assign(&self, files: &[CheckedFile], versions: Versions<'_>) -> Result<Vec<Target>> {
         let mut entries = self.entries.clone();
         // A file of which no row is claimed may still be read in any way.
         for file in files.iter().rev() {
@@ -273,7 +335,7 @@ impl KnownFiles {
                     entries[source].ensure_same_contents(file, version, file.contents())?;
                     source.clone()
                 }
-                None => add_version(&mut entries, &sources, file, version)?,
+                None => add_version(&mut entries, &sources, file, version, versions)?,
             };
             sources.insert(version, source.clone());
             match longest.iter_mut().find(|(earlier, _)| *earlier == source) {
@@ -282,17 +344,27 @@ impl KnownFiles {
                 None => longest.push((source, file)),
             }
         }
-        let target = |(source, file): (Source, &CheckedFile)| {
+        let mut targets = Vec::new();
+        for (source, file) in longest {
             let mut entry = entries[&source].clone();
             // An index that was made from a shorter version has narrower times.
             if let Some((index, own)) = entry.file.index.as_mut().zip(file.index()) {
                 index.earliest = index.earliest.min(own.earliest);
                 index.latest = index.latest.max(own.latest);
             }
-            Target { file: file.clone(), source, entry }
-        };
-        Ok(longest.into_iter().map(target).collect())
+            let mut target = Target { file: file.clone(), source, entry, inherited: None };
+            if !matches!(versions, Versions::OfAnyPath) {
+                target.inherit(&entries, &targets)?;
+            }
+            targets.push(target);
+        }
+        Ok(targets)
     }
+}
+
+/// That of a file with this first version, or how it begins if the file has replaced another.
+pub fn name_of_source(FileVersion { hash: [high, low], .. }: FileVersion) -> String {
+    format!("{}{high:016x}{low:016x}", KnownFile::SOURCE_PREFIX)
 }
 
 /// Takes a new version as the growth of a known file, or else as a new file.
@@ -301,16 +373,25 @@ fn add_version(
     sources: &BTreeMap<FileVersion, Source>,
     file: &CheckedFile,
     version: FileVersion,
+    versions: Versions<'_>,
 ) -> Result<Source> {
     let mut described = file.describe();
+    let may_grow = |known: &KnownFile| match versions {
+        Versions::OfAnyPath => true,
+        // A file of which no path is known cannot be undone either.
+        Versions::OfOnePath => known.provenance.is_none() || known.has_path_of(&described),
+        Versions::Replacing(_) => false,
+    };
     let continued = file.findings().versions.iter().rev().find_map(|(beginning, &contents)| {
         let source =
             sources.get(beginning).filter(|source| entries[*source].file.versions.last() == Some(beginning))?;
-        Some((source, *beginning, contents))
+        may_grow(&entries[source].file).then_some((source, *beginning, contents))
     });
     let Some((source, beginning, contents)) = continued else {
-        let [high, low] = version.hash;
-        let source = Source::new(format!("{}{high:016x}{low:016x}", KnownFile::SOURCE_PREFIX))?;
+        let source = match versions {
+            Versions::Replacing(attempt) => attempt.source_of(version)?,
+            _ => Source::new(name_of_source(version))?,
+        };
         if let Some(earlier) = entries.get(&source) {
             ensure!(
                 earlier.file.is_undone(),

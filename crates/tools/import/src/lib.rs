@@ -6,7 +6,7 @@
 //! goes on where it stopped. `step` has the order of the steps, and `session` takes them.
 //!
 //! Whatever could drop or double a call is refused first: equal rows and ids (`refusals`), corrected files (`edits`), and
-//! rows that another file has under other options (`misread`). A whole file can be taken out or replaced (`undo`).
+//! rows that another file has under other options (`misread`). A whole file can be taken out (`undo`) or replaced (`replace`).
 
 // Its `println` and `eprintln` take the place of the standard ones.
 #[macro_use]
@@ -29,6 +29,7 @@ mod reading;
 mod refusals;
 mod rejects;
 mod released;
+mod replace;
 mod rolling;
 mod row;
 mod search;
@@ -58,9 +59,9 @@ use self::file::{CheckedFile, Rules, for_each};
 use self::known::KnownFiles;
 pub use self::local::{LocalImport, LocalOptions};
 use self::reading::GivenReading;
+use self::replace::{Attempt, Replacement};
 use self::search::Probes;
 use self::session::{EqualRows, Options, Report, Session};
-use self::undo::Replaced;
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -109,7 +110,7 @@ pub struct Arguments {
     /// Take only the rows that are dated before this time, such as 2026-03-01T00:00:00Z, from which on a feed sends the calls
     #[arg(long, value_name = "TIME", value_parser = dates::parse_time)]
     before: Option<Time>,
-    /// Undo the imported file of this name or source, once the new files have passed every check. It needs an admin's token
+    /// Put the files in place of the imported one of this name, path or source, in one step. It needs an admin's token
     #[arg(long, value_name = "NAME", conflicts_with = "reindex")]
     replaces: Vec<PathBuf>,
     /// Replace it though another file or a stream has left calls out because it had them
@@ -182,13 +183,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
     let equal_rows = EqualRows::of(same_calls, anyway);
     let prepare = async {
-        let mut replaced = None;
-        if !arguments.replaces.is_empty() {
-            replaced = Some(Replaced::plan(&client, &arguments.replaces, arguments.accept_loss).await?);
-        }
         let mut known = KnownFiles::read(&client, 0).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
-        replaced.take_if(|replaced| replaced.are_among(&files, &known));
+        let (attempt, accepts_loss) = (Attempt::new(equal_rows, not_streamed), arguments.accept_loss);
+        let replaced = Replacement::plan(&client, &arguments.replaces, accepts_loss, attempt, &files, &known).await?;
         if let Some(replaced) = &replaced {
             known = replaced.leave_out_of(known);
             let probes = Probes::of(known.files());
@@ -212,9 +210,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let is_all_cut_off = files.iter().all(|file| file.summary().rows == 0)
             && files.iter().any(|file| file.summary().rows_cut_off > 0);
         ensure!(!is_all_cut_off, "no row is dated before the time of --before");
-        replaced.iter().try_for_each(|_| Replaced::ensure_replaced_by(&files))?;
+        replaced.iter().try_for_each(|_| Replacement::ensure_calls_in(&files))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
-        let lost = lost_contents::find_in_released(&client, &known, &files).await?;
+        let mut lost = lost_contents::find_in_released(&client, &known, &files).await?;
+        if replaced.is_none() {
+            lost.extend(lost_contents::find_undone(&client, &known, &files).await?);
+        }
         anyhow::Ok((known, files, replaced, early, lost))
     };
     let (known, mut files, replaced, early, lost) = prepare.await.context(session::NOTHING_IMPORTED)?;
@@ -228,6 +229,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let bulk = arguments.bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
     let too_old = rules.bounds.filter(|it| !it.take_old_calls).and_then(|it| it.window.latest_expired(it.until));
     let options = Options { equal_rows, rejects: rejects.clone(), too_old, not_streamed, bulk, reindex };
+    // The old files may be what had moved it.
+    let status = Status { stream_time: if replaced.is_some() { 0 } else { status.stream_time }, ..status };
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
     let Report { counts, position, rechecked, contents_left_out } =
         Session::new(client.clone(), options, known, wanted).replacing(replaced).run().await?;

@@ -14,7 +14,7 @@ use tidewater_model::{Bounds, Edge, Time, Window, date};
 
 use super::compare::{SharedRows, compare_among};
 use super::file::{CheckedFile, Rules};
-use super::known::{KnownFiles, Target};
+use super::known::{KnownFiles, Target, Versions};
 use super::search::Probes;
 use super::session::EqualRows;
 use super::{check, dates, edits, refusals};
@@ -72,7 +72,7 @@ impl LocalImport {
         let (apart, together): (Vec<_>, Vec<_>) =
             files.iter().cloned().partition(|file| options.anyway && !has_times(file));
         let groups = apart.chunks(1).chain([&together[..]]);
-        let targets: Vec<_> = groups.map(|files| none.assign(files)).flatten_ok().try_collect()?;
+        let targets: Vec<_> = groups.map(|files| none.assign(files, Versions::OfAnyPath)).flatten_ok().try_collect()?;
         let equal_rows = EqualRows::of(options.same_calls, options.anyway);
         let comparison = compare_among(&targets, equal_rows == EqualRows::CountAgain)?;
         edits::ensure_none_among(&targets, &comparison, equal_rows, Some(0))?;

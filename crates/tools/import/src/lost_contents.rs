@@ -1,9 +1,10 @@
-//! Telling the user of weights and fields that are lost, because the cluster has their calls already.
+//! Telling the user of weights and fields that are lost because the cluster has their calls already, and of calls that are
+//! lost because it had them.
 
 use anyhow::Result;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use tidewater_client::{ACTIVITY_IDS_MAX, Client, Wanted};
+use tidewater_client::{ACTIVITY_IDS_MAX, Client, ListedImport, Wanted};
 use tidewater_model::{Activity, ActivityTotals, CallKind, Fields, Window};
 
 use super::compare::{Comparison, Holder};
@@ -30,6 +31,34 @@ pub fn describe(file: &CheckedFile, other: &Entry, comparison: &Comparison, pair
     };
     let (path, rows) = (file.path().display(), HumanCount(rows));
     Some(format!("{path}: {rows} of its calls came {what} in {}. {KEPT}", other.describe()))
+}
+
+/// The known files among these that left rows out for a file which has since been undone, with nothing in its place.
+pub async fn find_undone(client: &Client, known: &KnownFiles, files: &[CheckedFile]) -> Result<Vec<String>> {
+    let mut suspects = Vec::new();
+    for (file, (source, entry)) in files.iter().cartesian_product(&known.entries) {
+        let is_own = |version| Some(version) == file.version() || file.findings().versions.contains_key(&version);
+        if entry.file.versions.iter().copied().any(is_own) {
+            let others = entry.file.provenance.iter().flat_map(|it| &it.leans_on);
+            let undone = others.filter(|other| known.entries.get(*other).is_some_and(|it| it.file.is_undone()));
+            suspects.extend(undone.map(|other| (file, source, other)));
+        }
+    }
+    let listed = if suspects.is_empty() { Vec::new() } else { client.imports().await?.files };
+    let lost = suspects.into_iter().filter_map(|(file, source, other)| {
+        let undone = listed.iter().find(|it| it.source == *other)?;
+        let successor = |old: &&ListedImport| old.undone_at.and(listed.iter().find(|it| it.imported_at == old.undone_at));
+        let last = std::iter::successors(Some(undone), successor).last()?;
+        last.undone_at.map(|_| {
+            format!(
+                "{}: rows of it were left out for {}, which has been undone since, so those calls are missing. Import it \
+                 with --replaces {source}, or import those rows as a file of their own",
+                file.path().display(),
+                undone.name.escape_debug()
+            )
+        })
+    });
+    Ok(lost.collect())
 }
 
 /// Earlier releases did not keep which fields they read. But a caller's activity shows if one of its calls came without.

@@ -68,16 +68,16 @@ impl Outbox {
     }
 }
 
-/// Sends what `fill` gives its outbox, which is about so many `rows` of the targets. Returns the position by which they
-/// are durable, or 0 if there are none.
+/// Sends what `fill` gives its outbox, which is about so many `rows` of the targets, under these `sources`. Returns the
+/// position by which they are durable, or 0 if there are none.
 pub async fn send(
     client: &Client,
     targets: &[Target],
+    sources: Vec<Source>,
     rows: u64,
     bulk: bool,
     fill: impl AsyncFnOnce(Outbox) -> Result<()>,
 ) -> Result<Position> {
-    let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
     let importer = Importer::new(client, Import { sources, rows, latest }).taking_old_calls().in_batches(!bulk);
     if rows >= LARGE_IMPORT_ROWS {
@@ -117,7 +117,7 @@ pub async fn resend(
     counts: &mut Counts,
     outbox: &mut Outbox,
 ) -> Result<()> {
-    let (client, Target { file, source, entry }) = (client.clone(), target.clone());
+    let (client, Target { file, source, entry, .. }) = (client.clone(), target.clone());
     let (unsent, (sent_as, first_seq)) = (target.unsent_rows(), target.first_unsent_id());
     let (sender, mut blocks) = mpsc::channel(1);
     let reading = spawn_blocking(move || {

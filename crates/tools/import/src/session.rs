@@ -13,18 +13,18 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tidewater_client::{Client, Error, Wanted};
-use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Provenance, Source, Time, Window};
+use tidewater_model::{FileSamples, FileVersion, IndexRun, KnownFile, Position, Provenance, Source, Time, Window};
 use tokio::task::block_in_place;
 
 use super::claims::{self, Counts, Horizon, Terms};
 use super::compare::{Comparison, Holder, compare};
 use super::file::CheckedFile;
 use super::index::{self, Unusable};
-use super::known::{KnownFiles, Target};
+use super::known::{Entry, KnownFiles, Target, Versions};
+use super::replace::{InDoubt, Replacement};
 use super::search::Probes;
 use super::send::Outbox;
 use super::step::{Step, Tried};
-use super::undo::Replaced;
 use super::{PATIENCE, contested, edits, lost_contents, misread, refusals, rejects, released, send, shifted, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
@@ -91,9 +91,8 @@ pub struct Session {
     report: Report,
     /// By which all that has been sent is durable.
     position: Position,
-    /// The files to undo before anything is sent. Until then `known` is as if they were gone.
-    replaced: Option<Replaced>,
-    has_undone: bool,
+    /// Until it has been carried out, `known` is as if its old files were gone.
+    replacement: Option<Replacement>,
     /// Those of the last step.
     targets: Vec<Target>,
 }
@@ -119,15 +118,14 @@ impl Session {
             horizon: Horizon::default(),
             report: Report::default(),
             position: 0,
-            replaced: None,
-            has_undone: false,
+            replacement: None,
             targets: Vec::new(),
         }
     }
 
     /// The same, in place of these files.
-    pub fn replacing(self, replaced: Option<Replaced>) -> Self {
-        Self { replaced, ..self }
+    pub fn replacing(self, replacement: Option<Replacement>) -> Self {
+        Self { replacement, ..self }
     }
 
     pub async fn run(mut self) -> Result<Report> {
@@ -136,7 +134,7 @@ impl Session {
                 Ok(true) => return Ok(Report { position: self.known.position, ..self.report }),
                 Ok(false) => {}
                 Err(error) if error.is::<UndoneMeanwhile>() => return Err(error),
-                Err(error) if self.report.counts.sent == 0 && !self.has_undone => {
+                Err(error) if self.report.counts.sent == 0 && !error.is::<InDoubt>() => {
                     return Err(error.context(NOTHING_IMPORTED));
                 }
                 Err(error) => {
@@ -152,14 +150,15 @@ impl Session {
     async fn step(&mut self) -> Result<bool> {
         if !std::mem::take(&mut self.is_known_current) {
             let known = KnownFiles::read(&self.client, self.position).await?;
-            self.known = self.replaced.iter().fold(known, |known, replaced| replaced.leave_out_of(known));
+            self.known = self.replacement.iter().fold(known, |known, replacement| replacement.leave_out_of(known));
         }
         if let Some(undone) = self.targets.iter().find(|target| self.known.has_undone(target)) {
             bail!(UndoneMeanwhile(undone.file.path().into()));
         }
         block_in_place(|| self.search(false))?;
-        let targets = self.known.assign(&self.files)?;
-        if self.replaced.is_none() {
+        let versions = self.replacement.as_ref().map_or(Versions::OfOnePath, Replacement::versions);
+        let targets = self.known.assign(&self.files, versions)?;
+        if self.replacement.is_none() {
             self.targets.clone_from(&targets);
         }
         // A shorter version of another file would pass for a new one, once the cluster had forgotten it.
@@ -167,7 +166,6 @@ impl Session {
 
         self.tried.has_waited_enough = Instant::now() >= self.courtesy_ends;
         match Step::next(&self.known, &targets, &self.tried, self.options.reindex) {
-            Step::Done if self.replaced.is_some() => self.undo_replaced().await?,
             Step::Resend(unfinished) => self.finish_claimed(&unfinished).await?,
             Step::Reindex(unindexed) => {
                 for target in &unindexed {
@@ -181,19 +179,12 @@ impl Session {
                     self.recover(error, &targets).await?;
                 }
             }
-            Step::Done => return Ok(true),
+            Step::Done => match self.replacement.take() {
+                Some(replacement) => self.position = self.position.max(replacement.only_undo(&self.client).await?),
+                None => return Ok(true),
+            },
         }
         Ok(false)
-    }
-
-    async fn undo_replaced(&mut self) -> Result<()> {
-        if let Some(replaced) = self.replaced.take() {
-            let undoing = replaced.undo(&self.client).await;
-            // A refusal has changed nothing. After any other failure that is not known.
-            self.has_undone = !undoing.as_ref().is_err_and(is_refusal);
-            self.position = self.position.max(undoing?);
-        }
-        Ok(())
     }
 
     /// Reads the files that have new rows again, if there is anything that they have not been searched for.
@@ -233,7 +224,7 @@ impl Session {
             }
             Ok(())
         };
-        self.position = send::send(client, targets, rows, self.options.bulk, resend).await?;
+        self.position = send::send(client, targets, sources_of(targets), rows, self.options.bulk, resend).await?;
         Ok(())
     }
 
@@ -265,8 +256,18 @@ impl Session {
 
     async fn read_horizon(&self) -> Result<Horizon> {
         let status = self.client.status(Wanted::LATEST).await?.value;
-        let expired = status.window_s.and_then(|length| Window::new(length).latest_expired(status.stream_time));
-        Ok(Horizon { window: status.window_s, expired })
+        let expired_by = |time| status.window_s.and_then(|length| Window::new(length).latest_expired(time));
+        let expired_now = expired_by(status.stream_time);
+        let unfinished = self.files.iter().filter(|file| !self.known.has_applied(file));
+        let mut expired = expired_now;
+        if let Some(earliest) = unfinished.filter_map(CheckedFile::index).map(|index| index.earliest).min()
+            && Some(earliest) <= expired_now
+        {
+            // A file with wrong dates may be all that has ended these rows, and that file may yet be undone.
+            let for_good = expired_by(self.client.imports().await?.settled_time);
+            expired = for_good.max(earliest.checked_sub(1)).min(expired_now);
+        }
+        Ok(Horizon { window: status.window_s, expired, expired_now })
     }
 
     /// Compares the targets' new rows with the cluster's, and claims and sends as many as no other importer gets in the
@@ -278,14 +279,20 @@ impl Session {
             refusals::ensure_unstreamed(&self.known, targets, &spans.streamed, self.horizon.expired)?;
             contested::ensure_none(&self.client, targets, &comparison.shared, &spans.contested).await?;
         }
-        if self.replaced.is_some() {
-            return self.undo_replaced().await;
-        }
         let targets = &self.note_leanings(targets, &comparison);
         let shared = comparison.shared;
         let Self { client, known, report: Report { counts, .. }, horizon, .. } = self;
-        let rows = targets.iter().map(|target| target.rows() - target.entry.claimed()).sum();
         let terms = Terms { horizon: *horizon, not_streamed: self.options.not_streamed };
+        if let Some(replacement) = &mut self.replacement {
+            if let Some((position, sent)) =
+                replacement.carry_out(client, known, targets, shared, terms, self.options.bulk).await?
+            {
+                *counts += sent;
+                (self.position, self.replacement, self.targets) = (self.position.max(position), None, targets.clone());
+            }
+            return Ok(());
+        }
+        let rows = targets.iter().map(|target| target.rows() - target.logged_rows()).sum();
         let claim = async |mut outbox: Outbox| {
             claims::claim_all(client, known, targets, shared, terms, counts, &mut outbox).await?;
             // Only the list shows that no claim was revoked. Once the import has ended, the leader may compute for
@@ -294,7 +301,8 @@ impl Session {
             *known = KnownFiles::read(client, 0).await?;
             Ok(())
         };
-        self.position = self.position.max(send::send(client, targets, rows, self.options.bulk, claim).await?);
+        self.position =
+            self.position.max(send::send(client, targets, sources_of(targets), rows, self.options.bulk, claim).await?);
         self.is_known_current = self.known.position >= self.position;
         Ok(())
     }
@@ -311,6 +319,14 @@ impl Session {
             refusals::ensure_read_alike(&self.known, targets)?;
         }
         let expired = self.horizon.expired.max(self.options.too_old);
+        let is_forgotten = |entry: &Entry| {
+            let is_met = |index| targets.iter().filter_map(|it| it.file.index()).any(|own| own.meets(index));
+            entry.file.index.is_some_and(|index| Some(index.latest) <= self.horizon.expired_now && is_met(index))
+                && entry.file.runs().contains(&IndexRun::default())
+        };
+        if let Some((source, _)) = self.known.holders(expired).find(|(_, entry)| !only_ids && is_forgotten(entry)) {
+            bail!(Unusable::new(source, "has left the window"));
+        }
         let comparison = compare(&self.client, &self.known, targets, only_ids, expired).await?;
         if !comparison.reused_ids.is_empty() && self.options.rejects.is_some() {
             return block_in_place(|| self.reject_reused_ids(targets, &comparison)).map(|()| None);
@@ -362,7 +378,7 @@ impl Session {
     /// The targets, each with the files for which it leaves rows out.
     fn note_leanings(&mut self, targets: &[Target], comparison: &Comparison) -> Vec<Target> {
         let mut noted = targets.to_vec();
-        for (number, Target { file, source, entry }) in noted.iter_mut().enumerate() {
+        for (number, Target { file, source, entry, .. }) in noted.iter_mut().enumerate() {
             let leans_on_unlisted = entry.provenance_so_far().leans_on_unlisted;
             let provenance =
                 entry.file.provenance.get_or_insert_with(|| Provenance { leans_on_unlisted, ..file.provenance() });
@@ -422,8 +438,8 @@ fn latest_versions<'a>(files: impl Iterator<Item = &'a KnownFile>) -> BTreeSet<F
     files.filter_map(|file| file.versions.last().copied()).collect()
 }
 
-fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.status < 500)
+fn sources_of(targets: &[Target]) -> Vec<Source> {
+    targets.iter().map(|target| target.source.clone()).collect()
 }
 
 fn is_forbidden(error: &anyhow::Error) -> bool {

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tidewater_command::fields::Fields;
 use tidewater_model::{BATCH_UPDATES_MAX, FileVersion, KnownFile, Window};
 
-use super::known::Entry;
+use super::known::{Entry, Versions};
 use super::*;
 
 const HEADER: &str = "src,dst,weight,time\n";
@@ -36,7 +36,7 @@ fn checked(text: &str, known: &KnownFiles) -> (TempDir, CheckedFile) {
 
 /// Notes a file as imported, and says how many of its rows its source did not have.
 fn import(known: &mut KnownFiles, text: &str) -> u64 {
-    let target = known.assign(&[checked(text, known).1]).unwrap().remove(0);
+    let target = known.assign(&[checked(text, known).1], Versions::OfAnyPath).unwrap().remove(0);
     let new_rows = target.rows().saturating_sub(target.entry.claimed());
     let mut file = target.entry.file;
     file.claim.as_mut().unwrap().rows += new_rows;

@@ -54,7 +54,7 @@ pub async fn settle(client: &Client, source: &Source, entry: &Entry, patience: D
          index no longer says which rows it left out: put the index back, or import a file of just the missing calls with \
          --anyway and no --id"
     );
-    match client.close(source.clone(), RowClaim::revoked_below(silent.seq_offset())).await {
+    match client.close(source.clone(), RowClaim::turn_taken_below(silent.seq_offset())).await {
         Err(Error::Refused(problem)) if problem.status == 403 => bail!(
             "{stopped}, and is another token's. Have that token import it again first, or have an admin hand over {source}"
         ),

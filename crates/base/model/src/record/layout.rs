@@ -44,6 +44,15 @@ enum Stored<'a> {
         Cow<'a, [SourceChange]>,
         Forgetting,
     ),
+    /// Its rule is [`Imported::Count`].
+    CountedBasedOn(
+        Cow<'a, [Source]>,
+        Cow<'a, [Update]>,
+        Cow<'a, FieldColumn>,
+        Option<Cow<'a, MarkNote>>,
+        Cow<'a, [SourceChange]>,
+        Screening,
+    ),
 }
 
 impl Serialize for Record {
@@ -54,6 +63,11 @@ impl Serialize for Record {
             }) if fields.is_empty() => {
                 let note = note.as_deref().map(Cow::Borrowed);
                 Stored::BatchWithForgets(sources.into(), updates.into(), note, *imported, closings.into(), *rule)
+            }
+            Self::Batch(batch @ Batch { imported: Some(Imported::Count), based_on: Some(screening), .. }) => {
+                let Batch { sources, updates, fields, note, closings, .. } = batch;
+                let (fields, note) = (Cow::Borrowed(fields), note.as_deref().map(Cow::Borrowed));
+                Stored::CountedBasedOn(sources.into(), updates.into(), fields, note, closings.into(), *screening)
             }
             Self::Batch(Batch { sources, updates, fields, note, imported, closings, .. })
                 if imported.is_some() || !closings.is_empty() =>
@@ -123,6 +137,12 @@ impl<'a> Deserialize<'a> for Record {
                 closings: closings.into_owned(),
                 forgetting: Some(rule),
                 ..batch(sources, updates, Cow::default(), note)
+            }),
+            Stored::CountedBasedOn(sources, updates, fields, note, closings, screening) => Self::Batch(Batch {
+                imported: Some(Imported::Count),
+                based_on: Some(screening),
+                closings: closings.into_owned(),
+                ..batch(sources, updates, fields, note)
             }),
             Stored::BulkWithRule(chunk, slices, earliest, imported) => {
                 let (slices, imported) = (slices.into_owned(), Some(imported));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_exchange::{Channel, Outbox, SendBuffers};
 use tidewater_host::{Host, LogError, LogName, RETRY_PAUSE};
-use tidewater_model::{CallRecord, Change, Omission, Position, Record, SourceChange, Update};
+use tidewater_model::{CallRecord, Change, Omission, Position, Record, Update};
 use tidewater_protocol::control::{ControlState, LoggedUndo, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -433,11 +433,11 @@ impl LogApplier {
         let record = RecordId { position: logged.position, checksum: logged.checksum };
         let foreseen = self.sequencer.undos_ahead().first().map(|undo| undo.record);
         match (&logged.record, foreseen.filter(|foreseen| foreseen.position == record.position)) {
-            (Record::Source(SourceChange::Undo(undo)), None) => {
-                self.unforeseen_undo = Some(LoggedUndo { record, files: undo.files.clone() });
+            (Record::Source(change), None) if change.undo().is_some() => {
+                self.unforeseen_undo = Some(LoggedUndo { record, files: change.undone_sources() });
                 Err(EpochError::Superseded)
             }
-            (Record::Source(SourceChange::Undo(_)), foreseen) if foreseen == Some(record) => Ok(()),
+            (Record::Source(change), foreseen) if change.undo().is_some() && foreseen == Some(record) => Ok(()),
             (_, Some(_)) if record.position > self.inherited.until => {
                 let reason = "it is not the undo that the control log has there".into();
                 Err(EpochError::Unreadable(

@@ -10,7 +10,7 @@ use tidewater_model::format::{FormatError, take};
 use tidewater_model::time_jump::TimeJumpState;
 use tidewater_model::{
     Batch, BulkChunk, Change, Dating, Edge, Fields, Forgotten, Inserts, Position, Record, Sender, Source, SourceChange,
-    Time, Window,
+    Time, UndoneFile, Window,
 };
 use tidewater_protocol::control::LoggedUndo;
 use tidewater_protocol::log_mismatch::running_checksum;
@@ -260,10 +260,9 @@ impl Sequencer {
         &self.undos_ahead
     }
 
-    /// Whether a later record undoes what this source inserts at the present position.
+    /// Whether what this source inserts at the present position is undone later, or only staged.
     fn is_withheld(&self, source: &Source) -> bool {
-        let mut files = self.undos_ahead.iter().flat_map(|undo| &undo.files);
-        files.any(|file| file.source == *source && file.began <= self.position())
+        UndoneFile::withhold(source, self.position(), self.undos_ahead.iter().flat_map(|undo| &undo.files))
     }
 
     /// Moves on to the next record, whose bytes have this checksum.

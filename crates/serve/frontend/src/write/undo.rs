@@ -6,7 +6,7 @@ use itertools::Itertools;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::BeforeTimeJumps;
 use tidewater_host::{LogError, StoreError};
-use tidewater_model::{KnownFile, Position, Record, RowClaim, Source, SourceChange, Time, Undo, UndoneFile};
+use tidewater_model::{KnownFile, Position, Record, RowClaim, Source, SourceChange, Time, Undo, UndoneFile, date};
 use tidewater_protocol::control::{ControlRecord, ControlState, LoggedUndo, PointChange, UndoPoint};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
@@ -52,6 +52,8 @@ pub enum Obstacle {
 pub enum UndoError {
     #[error("no imported file is called {0:?}; `tidewater imports list` shows them")]
     Unknown(String),
+    #[error("no file was imported as {0:?}. If one of these is meant, name it by its source: {1}")]
+    Elsewhere(String, String),
     #[error("several imported files are called {0:?}. Name one by its source: {1}")]
     Ambiguous(String, String),
     #[error("{0:?} has been imported since the position that the request names")]
@@ -80,6 +82,8 @@ pub struct ImportedFiles {
     leaning: BTreeMap<Source, Vec<usize>>,
     /// Those of the files that do not say for which.
     leaning_on_any: Vec<usize>,
+    /// The time of the latest call that a stream has sent, or 0.
+    latest_streamed: Time,
     /// As they were after the files had been read.
     control: Box<ControlState>,
 }
@@ -90,13 +94,14 @@ pub struct PlannedUndo {
     pub position: Position,
     /// Those that were named, including any that has been undone before.
     pub files: Vec<FileStanding>,
-    undo: Undo,
+    change: SourceChange,
 }
 
 impl ImportedFiles {
     /// As of all that has been acknowledged.
     pub async fn read(writer: &Writer, outcomes: &Outcomes) -> Result<Self, UndoError> {
-        let (position, files) = outcomes.look(writer.confirmed_end().await?, Sources::file_standings).await?;
+        let look = |sources: &Sources| (sources.file_standings(), sources.streamed().last().map_or(0, |span| span[1]));
+        let (position, (files, latest_streamed)) = outcomes.look(writer.confirmed_end().await?, look).await?;
         // A point that is open now can be given up only behind a fence after that position.
         writer.control().catch_up().await?;
         let control = Box::new(writer.control().read(ControlState::clone));
@@ -107,7 +112,18 @@ impl ImportedFiles {
             provenance.leans_on.iter().for_each(|source| leaning.entry(source.clone()).or_default().push(place));
             leaning_on_any.extend(provenance.leans_on_unlisted.then_some(place));
         }
-        Ok(Self { position, files, leaning, leaning_on_any, control })
+        // Those that have left rows out for a file rely on whatever has replaced it.
+        let mut leaning_at = BTreeMap::<_, Vec<_>>::new();
+        for (old, undone) in files.iter().filter_map(|it| Some((&it.source, it.life?.undone?))) {
+            leaning_at.entry(undone).or_default().extend(leaning.get(old).into_iter().flatten().copied());
+        }
+        for new in files.iter().filter(|it| it.life.is_some()).sorted_by_key(|it| it.life.map(|life| life.began)) {
+            let Some(life) = new.life.filter(|life| leaning_at.contains_key(&life.began)) else { continue };
+            let heirs = leaning_at[&life.began].clone();
+            life.undone.iter().for_each(|undone| leaning_at.entry(*undone).or_default().extend(&heirs));
+            leaning.entry(new.source.clone()).or_default().extend(heirs);
+        }
+        Ok(Self { position, files, leaning, leaning_on_any, latest_streamed, control })
     }
 
     /// For how many more seconds a file that is in the graph can be undone by itself, or why it cannot.
@@ -116,7 +132,18 @@ impl ImportedFiles {
         self.loss_by(file, &BTreeSet::new()).map_or(Ok(seconds), Err)
     }
 
-    /// Finds the files of these names or sources, as they were at the position `as_of`, and refuses what cannot be undone.
+    /// A time before which no undo can take stream time back, if the results at `cutoff` have this `stream_time`.
+    pub fn settled_time(&self, stream_time: Time, cutoff: Position) -> Time {
+        let may_go = |file: &&FileStanding| match file.life.and_then(|life| life.undone) {
+            Some(undone) => undone > cutoff,
+            None => self.point_of(file).is_ok(),
+        };
+        let (going, staying): (Vec<_>, Vec<_>) = self.files.iter().partition(may_go);
+        let latest = staying.iter().filter_map(|it| it.file.index).map(|index| index.latest).max().unwrap_or(0);
+        if going.is_empty() { stream_time } else { stream_time.min(latest.max(self.latest_streamed)) }
+    }
+
+    /// Finds the files of these names, paths or sources, as they were at the position `as_of`, and refuses what cannot be undone.
     pub async fn plan(
         &self,
         control: &Control,
@@ -143,23 +170,34 @@ impl ImportedFiles {
             return Err(UndoError::Refused(name.clone(), Obstacle::Damaged(lost)));
         }
         let undo = Undo { based_on: self.position, files, accepts_loss };
-        Ok(PlannedUndo { position: self.position, files: named.into_values().cloned().collect(), undo })
+        Ok(PlannedUndo {
+            position: self.position,
+            files: named.into_values().cloned().collect(),
+            change: SourceChange::Undo(undo),
+        })
     }
 
     fn find(&self, name: &str, as_of: Position) -> Result<&FileStanding, UndoError> {
-        let kept_name = &name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)];
         let named =
-            Vec::from_iter(self.files.iter().filter(|it| it.source.as_str() == name || it.file.name == kept_name));
+            Vec::from_iter(self.files.iter().filter(|it| it.source.as_str() == name || it.file.is_called(name)));
         let earlier = || named.iter().copied().filter(|it| it.life.is_none_or(|life| life.began <= as_of));
         match earlier().filter(|file| !is_undone(file)).at_most_one() {
-            Ok(file) => {
-                file.or_else(|| earlier().max_by_key(|it| it.life.and_then(|life| life.undone))).ok_or_else(|| {
-                    if named.is_empty() { UndoError::Unknown(name.into()) } else { UndoError::Overtaken(name.into()) }
-                })
-            }
-            Err(several) => {
-                Err(UndoError::Ambiguous(name.into(), several.take(NAMED_MAX).map(|it| &it.source).join(", ")))
-            }
+            Ok(file) => file
+                .or_else(|| earlier().max_by_key(|it| it.life.and_then(|life| life.undone)))
+                .ok_or_else(|| if named.is_empty() { self.unknown(name) } else { UndoError::Overtaken(name.into()) }),
+            Err(several) => Err(UndoError::Ambiguous(name.into(), list_candidates(several))),
+        }
+    }
+
+    /// The refusal of a name that no file has, with those that have its last part. Earlier releases cut long names short.
+    fn unknown(&self, given: &str) -> UndoError {
+        let name = given.rsplit('/').next().unwrap_or_default();
+        let cut_short = &name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)];
+        let is_candidate =
+            |it: &&FileStanding| !is_undone(it) && (it.file.is_called(name) || it.file.name == cut_short);
+        match list_candidates(self.files.iter().filter(is_candidate)) {
+            candidates if candidates.is_empty() => UndoError::Unknown(given.into()),
+            candidates => UndoError::Elsewhere(given.into(), candidates),
         }
     }
 
@@ -212,21 +250,49 @@ impl ImportedFiles {
     }
 }
 
+fn list_candidates<'a>(files: impl Iterator<Item = &'a FileStanding>) -> String {
+    let describe = |FileStanding { source, file, .. }: &FileStanding| {
+        let times = file.index.map(|index| format!(", from {} to {}", date(index.earliest), date(index.latest)));
+        format!("{source} ({} rows{})", file.rows(), times.unwrap_or_default())
+    };
+    files.take(NAMED_MAX).map(describe).join(", ")
+}
+
 fn is_undone(file: &FileStanding) -> bool {
     file.life.is_some_and(|life| life.undone.is_some())
 }
 
 impl PlannedUndo {
+    /// The same, with these new files and their spans in place of the old. They were compared with the others as of `based_on`.
+    pub fn replaced_by(
+        mut self,
+        based_on: Position,
+        files: Vec<(Source, KnownFile)>,
+        spans: Vec<(Source, [Time; 2])>,
+    ) -> Self {
+        if let SourceChange::Undo(undo) = self.change {
+            let undo = Undo { based_on: based_on.min(undo.based_on), ..undo };
+            self.change = SourceChange::Replace { undo, files, spans };
+        }
+        self
+    }
+
+    /// What is to be logged.
+    pub fn change(&self) -> &SourceChange {
+        &self.change
+    }
+
     /// Logs it, unless every file has been undone before. Returns the position from which results lack them all.
     pub async fn carry_out(&self, writer: &Writer, outcomes: &Outcomes) -> Result<Position, UndoError> {
-        if self.undo.files.is_empty() {
+        let files = self.change.undone_sources();
+        if files.is_empty() {
             return Ok(self.files.iter().filter_map(|file| file.life?.undone).max().unwrap_or(self.position));
         }
-        let payload = Record::Source(SourceChange::Undo(self.undo.clone())).encode();
+        let payload = Record::Source(self.change.clone()).encode();
         let record = RecordId::new(writer.append(payload.clone()).await?, &payload);
         outcomes.of(record).await?.map_err(|_| UndoError::Contested)?;
         // The leader would do this too, but a backup that follows the answer must already know.
-        writer.control().propose(&ControlRecord::Undo(LoggedUndo { record, files: self.undo.files.clone() })).await?;
+        writer.control().propose(&ControlRecord::Undo(LoggedUndo { record, files })).await?;
         Ok(record.position)
     }
 }

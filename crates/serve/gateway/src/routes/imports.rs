@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, FileSpan, ImportBeginning, ImportEnd, ImportSpans, ImportedFiles, ImportsSaved};
-use tidewater_model::{Import, KnownFile, SourceChange, Time, Window};
+use tidewater_model::{Import, KnownFile, Source, SourceChange, Time};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::sources::{Intent, Sources};
 use utoipa::IntoParams;
@@ -19,7 +19,7 @@ use crate::http::{Query, Upload};
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
+use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, expired_for_good, known_files};
 use crate::writes::{UnsentNodes, Writes};
 
 const CHECKS_AT_ONCE: usize = 8;
@@ -147,28 +147,54 @@ pub async fn files(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let ImportedFiles { based_on, mut files, not_streamed, span_ends } =
-        body.receive(BATCH_BODY).await?.json(&headers)?;
+    let imported: ImportedFiles = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let (based_on, intent) =
+        (imported.based_on, Intent::without_ids(caller.name.as_deref(), imported.files.keys().cloned()));
+    let CheckedFiles { files, spans, has_new_file } = check_files(&cluster, &caller, imported).await?;
+    let change = SourceChange::FilesWithSpans { based_on, files, spans };
+    ensure_unstreamed(&cluster, &change).await?;
+    if has_new_file {
+        writes.keep_undo_point().await?;
+    }
+    change_source(&writes, &caller, intent, change).await
+}
+
+/// What an importer has said of some files, as it is to be logged.
+pub(super) struct CheckedFiles {
+    pub files: Vec<(Source, KnownFile)>,
+    pub spans: Vec<(Source, [Time; 2])>,
+    has_new_file: bool,
+}
+
+/// Refuses files that are malformed, over their token's budget, or without their index.
+pub(super) async fn check_files(
+    cluster: &Cluster,
+    caller: &Caller,
+    ImportedFiles { mut files, not_streamed, span_ends, .. }: ImportedFiles,
+) -> Result<CheckedFiles, Refusal> {
     files.values_mut().filter(|file| file.index.is_none()).for_each(KnownFile::forget_index);
     if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
         let detail = format!("give from 1 to {} `files`, as `tidewater import` does", KnownFile::PER_RECORD_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
     caller.account.scans.admit(SOURCE_PAGE_COST).await;
-    let known = known_files(&cluster).await?;
+    let known = known_files(cluster).await?;
     caller.account.scans.admit(SOURCE_PAGE_COST * (known.len() / FILES_PER_PAGE) as u32).await;
     ensure_within_budget(&known, caller.name.as_deref(), &files)?;
-    let indexes = Indexes::of(&cluster).await?;
+    let indexes = Indexes::of(cluster).await?;
     let checks =
         files.iter().map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(|old| &*old.file)));
     stream::iter(Vec::from_iter(checks)).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
     // This record may replace runs whose rows have come, and nothing would show that afterwards.
-    UnsentNodes::of(&caller, &cluster).await?.settle(&indexes, &known).await?;
-    let intent = Intent::without_ids(caller.name.as_deref(), files.keys().cloned());
+    UnsentNodes::of(caller, cluster).await?.settle(&indexes, &known).await?;
     // If the record has an effect, the files are still as they were listed here.
     let has_new_rows = |source, file: &KnownFile| known.get(source).is_none_or(|old| old.file.rows() != file.rows());
     let supplying = files.iter().filter(|(source, file)| !not_streamed && has_new_rows(*source, file));
-    let first_kept = first_second_kept(&cluster);
+    // No call before this counts any more, whoever brings it, so no file need hold those seconds.
+    let mut first_kept = 0;
+    if supplying.clone().any(|(_, file)| file.index.is_some_and(|index| indexes.has_left(index.earliest))) {
+        first_kept = expired_for_good(cluster).await?.map_or(0, |expired| expired.saturating_add(1));
+    }
     let spans = Vec::from_iter(supplying.filter_map(|(source, file)| {
         let index = file.index?;
         let last = span_ends.get(source).map_or(index.latest, |&end| end.min(index.latest));
@@ -176,18 +202,10 @@ pub async fn files(
         (first <= last).then(|| (source.clone(), [first, last]))
     }));
     let has_new_file = files.keys().any(|source| known.get(source).is_none_or(|old| old.file.is_undone()));
-    let change = SourceChange::FilesWithSpans { based_on, files: files.into_iter().collect(), spans };
-    let (end, outcomes) = (cluster.confirmed_end().await?, cluster.outcomes().await?);
-    outcomes.look(end, |sources| sources.ensure_unstreamed(&change)).await?.1?;
-    if has_new_file {
-        writes.keep_undo_point().await?;
-    }
-    change_source(&writes, &caller, intent, change).await
+    Ok(CheckedFiles { files: files.into_iter().collect(), spans, has_new_file })
 }
 
-/// No call before this counts any more, whoever brings it, so no file need hold those seconds.
-fn first_second_kept(cluster: &Cluster) -> Time {
-    let (window, latest) = (cluster.window().map(Window::new), cluster.latest());
-    let expired = window.zip(latest).and_then(|(window, latest)| window.latest_expired(latest.value.stream_time.time));
-    expired.map_or(0, |expired| expired.saturating_add(1))
+pub(super) async fn ensure_unstreamed(cluster: &Cluster, change: &SourceChange) -> Result<(), Refusal> {
+    let (end, outcomes) = (cluster.confirmed_end().await?, cluster.outcomes().await?);
+    Ok(outcomes.look(end, |sources| sources.ensure_unstreamed(change)).await?.1?)
 }

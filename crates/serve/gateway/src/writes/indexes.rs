@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_frontend::ImportedFiles;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{FileIndex, IndexNode, IndexRun, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
 use tidewater_protocol::sources::{SourcePage, SourceReport};
 
 use super::LEADER_LIMIT;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, START_WAIT};
+use crate::limits::UNDO_STEP_LIMIT;
 use crate::refusal::Refusal;
 
 pub const FILES_PER_PAGE: usize = 1_000;
@@ -99,6 +101,11 @@ impl<'a> Indexes<'a> {
         Ok(Self { store: cluster.store().await?, folder, expired })
     }
 
+    /// Whether the calls of this time have all left the window, unless an undo brings them back.
+    pub fn has_left(&self, time: Time) -> bool {
+        Some(time) <= self.expired
+    }
+
     pub fn is_name(name: &str) -> bool {
         NodeRef::latest_in_name(name).is_some() || IndexSegment::is_name(name)
     }
@@ -119,7 +126,7 @@ impl<'a> Indexes<'a> {
     }
 
     fn has_expired(&self, name: &str) -> bool {
-        NodeRef::latest_in_name(name).is_some_and(|time| Some(time) <= self.expired)
+        NodeRef::latest_in_name(name).is_some_and(|time| self.has_left(time))
     }
 
     /// Refuses a file that would gain an index which the store lacks. It would keep out every file of its times.
@@ -213,6 +220,29 @@ fn window_now(cluster: &Cluster) -> Option<(Window, Time)> {
     Some((Window::new(latest.layout.epoch.settings.window?), latest.value.stream_time.time))
 }
 
+/// What `reading` gives, with its [settled time](ImportedFiles::settled_time).
+pub async fn read_settled(
+    cluster: &Cluster,
+    reading: impl Future<Output = Result<ImportedFiles, Refusal>>,
+) -> Result<(ImportedFiles, Time), Refusal> {
+    // The results come first, so that the files include any that has moved their time.
+    let (time, cutoff) = cluster.latest().map_or((0, 0), |it| (it.value.stream_time.time, it.stamp.cutoff));
+    let files = reading.await?;
+    let settled = files.settled_time(time, cutoff);
+    Ok((files, settled))
+}
+
+/// The latest time whose calls have all left the window, and cannot come back with an undo.
+pub async fn expired_for_good(cluster: &Cluster) -> Result<Option<Time>, Refusal> {
+    let Some((window, _)) = window_now(cluster) else { return Ok(None) };
+    let reading = async {
+        let reading = ImportedFiles::read(cluster.writer(START_WAIT).await?, cluster.outcomes().await?);
+        let read = tokio::time::timeout(UNDO_STEP_LIMIT, reading).await.map_err(Refusal::unavailable)?;
+        read.map_err(Refusal::unavailable)
+    };
+    Ok(window.latest_expired(read_settled(cluster, reading).await?.1))
+}
+
 /// Collects whenever the window has moved by a step, and sweeps now and then. Every gateway does, and none needs to.
 pub async fn keep_collecting(cluster: &Cluster) -> Infallible {
     let mut collected_step = None;
@@ -227,7 +257,7 @@ pub async fn keep_collecting(cluster: &Cluster) -> Infallible {
         }
         collected_step = step;
         let collect = async {
-            let indexes = Indexes::of(cluster).await?;
+            let indexes = Indexes { expired: expired_for_good(cluster).await?, ..Indexes::of(cluster).await? };
             let names = indexes.delete_expired().await?;
             if is_sweep_due {
                 let earlier = std::mem::take(&mut suspects);

@@ -15,6 +15,7 @@ mod log_tail;
 mod memory_admission;
 mod owners;
 mod reserved;
+mod spans;
 mod too_late;
 mod unlogged;
 mod unsent_credits;
@@ -30,13 +31,13 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_model::{
-    Attributed, BATCH_UPDATES_MAX, ChunkPiece, Position, Record, Sender, SourceChange, Time, TimeBasis,
+    Attributed, BATCH_UPDATES_MAX, ChunkPiece, Imported, Position, Record, Sender, SourceChange, Time, TimeBasis,
 };
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
-use tidewater_protocol::sources::{Intent, Sources, Tally};
+use tidewater_protocol::sources::{Intent, Tally};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::admission::Kind;
@@ -81,6 +82,8 @@ pub struct Write {
     has_forgets: bool,
     /// From its earliest call to its latest, if one within a file's span would make it void.
     guarded_times: Option<[Time; 2]>,
+    /// Whether its calls within files' spans are to be left out.
+    skips_imported: bool,
 }
 
 impl Write {
@@ -98,6 +101,7 @@ impl Write {
             is_first_import: false,
             has_forgets: matches!(record, Record::Batch(batch) if batch.forgetting.is_some()),
             guarded_times: record.guarded_times(),
+            skips_imported: matches!(record, Record::Batch(batch) if batch.imported == Some(Imported::Skip)),
         }
     }
 
@@ -249,7 +253,7 @@ impl Writes {
     /// a write that is refused, unless its claim to a new source has just lost a race.
     pub async fn admit(&self, caller: &Caller, kind: Kind, write: Write) -> Result<Admitted<'_>, Refusal> {
         let Write {
-            record,
+            mut record,
             demand,
             sketch,
             mut intent,
@@ -258,6 +262,7 @@ impl Writes {
             is_first_import,
             has_forgets,
             guarded_times,
+            skips_imported,
         } = write;
         self.cluster.ensure_running()?;
         self.await_first_figures(demand).await?;
@@ -297,26 +302,15 @@ impl Writes {
         }
         // A large import's rows lie within their own files' spans, and are too many to be read twice.
         if let Some(times) = guarded_times.filter(|_| matches!(kind, Kind::Batch)) {
-            self.ensure_outside_spans(&record, times).await?;
+            spans::ensure_outside(&self.cluster, &record, times).await?;
+            record = spans::outlasting_undos(&self.cluster, record, times).await?;
+        }
+        if skips_imported {
+            spans::ensure_files_finished(&self.cluster, &record).await?;
         }
         spend_allowance(caller, &record)?;
         let record = if intent.may_meet_a_feed() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
         Ok(Admitted { writes: self, kind, record, room, turn, has_outcome: true })
-    }
-
-    /// Keeps a write that a file's span makes void out of the log, unless the file takes that span meanwhile.
-    async fn ensure_outside_spans(&self, record: &[u8], times: [Time; 2]) -> Result<(), Refusal> {
-        let outcomes = self.cluster.outcomes().await?;
-        if !outcomes.look(0, |sources| sources.supply().is_held(times)).await?.1 {
-            return Ok(());
-        }
-        let record = Record::decode(record).expect("this gateway has encoded it");
-        let judge = |sources: &Sources| sources.ensure_effect(&record, None, false);
-        if outcomes.look(0, judge).await?.1.is_ok() {
-            return Ok(());
-        }
-        // Its calls may be repeats of some that another gateway has just taken.
-        Ok(outcomes.look(self.cluster.confirmed_end().await?, judge).await?.1?)
     }
 
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets

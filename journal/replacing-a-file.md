@@ -1,0 +1,40 @@
+# Replacing a file in one step
+
+## The problem
+
+`--replaces` logged an undo, and then imported the new file as any other. Whatever came between left the cluster with neither: a kill, a store without room, or a stream that wrote into the span just freed, after which the new file was refused for good. Testers showed the last two on real processes.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Make more checks before the undo | Mends the store's room, but no kill and no race |
+| One record for the undo and the new file's first claim | Holds the span. A kill before the last row still leaves neither file |
+| Import the new file first, and then undo the old | A kill leaves both, and shared calls count twice |
+| One record that names all the new chunks | The leader, the read-ahead, backups and the copy of the log all take one chunk a record. Small files would need the store too |
+| **Log the new rows first, to count for nothing, and let the undo's replay take them in** | Chosen. An undo replays from before the old file, and so passes the new rows anyway |
+
+Only the last was built. The others fail on paper.
+
+## How it works
+
+The rows go under the source `staged:` and the new file's source. Such inserts are withheld unless a later record ends that stage. The record `Replace` undoes the old files, ends the stages, makes the new files known, and moves the span. It is conditional, as a claim and an undo are.
+
+The rule needs no state: it depends on the source's name and on the undos ahead. So checkpoints and the control log keep their layouts, and to the control log an ended stage is one more undone source. An abandoned stage stays in the log, and never counts.
+
+Each attempt has a source of its own, since a second one may leave out other rows. Its name also has the file's hash and the options that decide which rows count. A repeat is known by that, and by the old file having gone at the very position at which the new one came.
+
+An importer that finds a file changed at the swap compares again, and stages again only if other rows are then to be left out.
+
+## What it costs
+
+- An interrupted replacement starts from its first row.
+- The index of all new rows is stored before any is claimed, so it must fit the token's budget of 2 GiB.
+- Nothing can hold a replay back as a writer is held back. So the gateway refuses a swap if the rows beyond the old file's might not fit the workers' memory. That is an estimate: as many rows on far more edges pass it.
+- The new rows apply where they were staged. An expiry or a forget between that and the swap acts on them.
+
+## The horizon of comparisons
+
+Rows that had left the window were not compared, and their indexes were deleted. But an undo can take stream time back. The *settled time* is the latest time of any stream's call or any file that can no longer be undone, and indexes, spans and comparisons now go by that.
+
+To compare everything since the settled time would have made a replay of a year's files read every earlier file's ids for each new one, and refuse ids that are used again a month later. So an import lowers its horizon only as far as its own earliest row. The cost is that indexes stay for up to `undo_for` longer.
