@@ -27,3 +27,5 @@ The place is kept from the start, with a note that the catch-up is still due. Ev
 
 `rules::an_alert_closes_in_an_idle_cluster_whichever_replica_its_feed_is_with` and `rules::a_feed_that_is_killed_amid_its_first_matches_goes_on_without_a_gap`. Both fail without the fix. The first passed without it in four earlier forms. Freezing or slowing the feed's replica made that one pass the review's number, and so did the checkpoints that follow the last write by a few seconds.
 The floor and the making of topics have no test of their own.
+
+A later search did not make `feeds_carry_calls_in_and_alerts_out` fail either, in nine runs on four cores. Two were beside the simulator, and six ran three at a time, four of those with their workers, coordinators, feeds of calls and Kafka stopped for over a quarter of the time. All had the fix for [starved workers](starved-workers-are-given-up.md). So the cause of its one failure is still not known.

@@ -33,6 +33,9 @@ The other judges were read. Workers count their probes of each other, and the wa
 
 The simulator's `starved-cluster`. Without the fix, each of seven seeds had a repair, and two a takeover as well. It also requires that a death amid the stalls, and a freeze a minute after them, are noticed within half the failure timeout.
 
+I also ran the test that had failed, while each of its processes was stopped for a sixth of the time, for 100 ms on average. Without the fix two of three runs failed, with needless repairs. With it nine of ten passed.
+The tenth had no repair either, and I ended it after 130 s, while it seemed to wait for the leader's retirement. `verify` had just run. If it repeated its request for a pin at the other gateway, the abandoned pin would have held `retire` up for two minutes, and had a few seconds left. That is not confirmed.
+
 ## Cost
 
 Nothing while the coordinator's ticks are on time. For a minute after they were late, whatever is judged by silence alone takes longer, by at most three quarters of `failure_timeout`: a freeze, a loss among several replicas, and a takeover. A worker that stalls while its coordinator has not been held up at all is still taken for frozen.
