@@ -220,7 +220,7 @@ impl Command {
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),
-            Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
+            Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments, &catalog)),
             Self::Rebuild(arguments) => block_on_this_thread(rebuild::run(*arguments)),
             Self::Convert(arguments) => block_on_this_thread(convert::run(*arguments)),
             Self::Skip(arguments) => block_on(skip::run(arguments)),

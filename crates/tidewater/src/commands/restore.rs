@@ -6,8 +6,9 @@ use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use itertools::Itertools;
 use tidewater_backup::archive::{Archive, MODEL, SETTINGS, TIME};
-use tidewater_backup::restore::{ensure_unused, ensure_window, has_loaded, restore, settings_to_reuse};
+use tidewater_backup::restore::{ensure_unused, ensure_window, has_loaded, inherit_served, restore, settings_to_reuse};
 use tidewater_cluster::control::Control;
+use tidewater_compute::Catalog;
 use tidewater_protocol::control::ControlState;
 use tidewater_settings::{self as settings, LogPlace, Settings, Written};
 use tidewater_storage::StoreSpec;
@@ -30,7 +31,7 @@ pub struct Arguments {
     common: settings::CommonFlags,
 }
 
-pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Result<()> {
+pub async fn run(Arguments { backup: place, no_wait, common }: Arguments, catalog: &Catalog) -> Result<()> {
     let settings = common.resolve(Settings::default())?;
     let backup = Archive::open(place.clone())?.read().await?;
     ensure_window(&backup, settings.engine.window.as_ref().map(|window| window.0))?;
@@ -43,6 +44,7 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
         ensure_old_cluster_is_stopped(control, &settings).await?;
     }
     let earlier_epoch = control.read(ControlState::epoch_number);
+    inherit_served(control, &backup, catalog).await?;
     let cluster = restore(control, &backup, settings.gateway.past.as_ref()).await?;
     let control = logs.leave().await?;
 
@@ -53,8 +55,8 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
         println!("Its model is {}/{MODEL} in {place}.", backup.manifest.run);
     }
     println!(
-        "The coordinators' settings decide what is served. If a shadow was ever promoted, theirs may be out of date: \
-         give them these programs and this model, or scores will differ from the old cluster's."
+        "These programs and this model are served, unless the coordinators' settings name others. If a shadow was ever \
+         promoted, those may be out of date: take `programs` and `model` out of them."
     );
     if backup.manifest.objects.contains_key(TIME) {
         println!(

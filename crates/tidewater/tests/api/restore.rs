@@ -237,7 +237,7 @@ async fn a_restore_for_separate_machines_succeeds_only_once_the_workers_have_fou
     let (old, new) = tokio::join!(backed_up(), blank());
     let file = new.dir().join("tidewater.toml");
     let settings = fs::read_to_string(&file).unwrap().replace("log = \"replicated\"", "log = \"shared\"");
-    fs::write(&file, &settings).unwrap();
+    fs::write(&file, settings.replace(r#"programs = ["fraud"]"#, "")).unwrap();
     let start = |arguments: &str| {
         Process::spawn(
             Command::new(BINARY).args(arguments.split(' ')).arg("--config").arg(&file).current_dir(new.dir()),
@@ -268,6 +268,8 @@ async fn a_restore_for_separate_machines_succeeds_only_once_the_workers_have_fou
     let (mut again, _nodes) = (restore("data/store"), start_nodes());
     assert!(again.wait().success(), "{}", again.output());
     assert_restored(&new, &old).await;
+    let programs = async |of: &Cluster| of.client().status(Wanted::LATEST).await.unwrap().value.programs;
+    assert_eq!(programs(&new).await, programs(&old).await);
 }
 
 /// The old cluster has five seats and the new one has a real S3 store, and then the other way round.

@@ -72,7 +72,11 @@ async fn a_promotion_outlasts_a_rebuild_of_the_logs() {
     served(&cluster, "a").await;
     cluster.supervisor().stop();
     run(&cluster, &["rebuild", "--dir", "."]).unwrap();
-    cluster.resume(&options);
+    let mut attempt = cluster.attempt(&options);
+    assert!(!attempt.wait().success() && attempt.output().contains("to serve suspicion,fraud"), "{}", attempt.output());
+    // Otherwise the harness would name `fraud` again.
+    fs::write(cluster.dir().join("tidewater.toml"), "").unwrap();
+    cluster.resume(&options[..4]);
     assert_eq!(served(&cluster, "b").await.0, both_with(&trained));
 }
 
@@ -120,4 +124,30 @@ async fn a_restored_cluster_does_not_go_back_to_its_backups_model_and_does_not_g
     cluster.resume(&["--workers", "1"]);
     assert_eq!(served(&cluster, "d").await.0, both_with(&trained));
     assert!(past(&cluster, cutoff, &[]).unwrap_err().contains("no record of what was served"));
+}
+
+#[tokio::test]
+async fn up_refuses_an_option_that_a_promotion_has_overruled_and_its_way_back_works() {
+    let size = ["--workers", "1", "--replicas", "2"];
+    let options = [&size[..], &["--programs", "suspicion,fraud", "--model", "built-in"]].concat();
+    let mut cluster = start(&options).await;
+    let (path, trained) = write_model(&cluster);
+    run(&cluster, &["shadow", "start", "--model", &path, "--drop", "fraud"]).unwrap();
+    run(&cluster, &["shadow", "promote"]).unwrap();
+    served(&cluster, "a").await;
+    cluster.supervisor().stop();
+    for (given, named) in [(&options[..], "--model"), (&options[..6], "--programs")] {
+        let mut attempt = cluster.attempt(given);
+        let has_ended = tidewater_harness::wait_for("a refusal or a start", || {
+            (attempt.ended().is_some() || attempt.output().contains("are up")).then(|| attempt.ended().is_some())
+        });
+        assert!(has_ended && attempt.output().contains(&format!("once without {named}")), "{}", attempt.output());
+    }
+
+    cluster.resume(&size);
+    assert_eq!(served(&cluster, "b").await.0, both_with(&trained)[..1]);
+    cluster.supervisor().stop();
+    cluster.resume(&options);
+    let is_back = async || served(&cluster, "c").await.0 == both_with(&Model::built_in().digest());
+    eventually("the earlier programs and model", is_back).await;
 }

@@ -67,11 +67,15 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
     assert!(run(&cluster, &["verify"]).unwrap().contains("suspicion"));
 
     // The same settings as before do not undo it, and new ones are served from the start.
-    for (programs, served) in [("fraud", "suspicion"), ("cdlp", "cdlp")] {
-        cluster.supervisor().stop();
-        cluster.resume(&[&options[..6], &[programs]].concat());
-        assert_eq!(programs_after_writes(&cluster, programs).await, [served]);
-    }
+    let coordinators = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "coordinator"));
+    coordinators.iter().for_each(|node| node.kill());
+    coordinators.iter().for_each(|node| drop(cluster.successor(node)));
+    assert_eq!(programs_after_writes(&cluster, "d").await, ["suspicion"]);
+    cluster.supervisor().stop();
+    let mut attempt = cluster.attempt(&options);
+    assert!(!attempt.wait().success() && attempt.output().contains("to serve suspicion"), "{}", attempt.output());
+    cluster.resume(&[&options[..6], &["cdlp"]].concat());
+    assert_eq!(programs_after_writes(&cluster, "e").await, ["cdlp"]);
 }
 
 #[tokio::test]

@@ -11,22 +11,24 @@ use itertools::Itertools;
 use std::convert::Infallible;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Segment, first_appended};
+use tidewater_compute::Catalog;
 use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_past::better_copy;
+use tidewater_programs::ModelFile;
 use tidewater_protocol::control::{
     BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, StoredRules,
     TimeNote,
 };
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
-use tidewater_settings::Written;
+use tidewater_settings::{Settings, Written};
 use tidewater_storage::StoreSpec;
 use tidewater_worker::checkpoint::portable;
 
 use crate::archive::{
-    BACKUPS_BEGUN, Backup, INHERITANCE, LOST_WRITES, OBJECTS_AT_ONCE, TIME, checkpoint_name, chunk_name, index_name,
-    persist, segment_name,
+    BACKUPS_BEGUN, Backup, INHERITANCE, LOST_WRITES, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name,
+    chunk_name, index_name, persist, segment_name,
 };
 
 const USED: &str = "this cluster has been used, and a restore never replaces data; \
@@ -158,6 +160,16 @@ async fn restore_control(control: &Control, backup: &Backup, cluster: ClusterId)
             .context("the restore stopped part way; run it again")?;
     }
     Ok(())
+}
+
+/// Has unused logs serve the backup's programs and model, until a coordinator is given others.
+pub async fn inherit_served(control: &Control, backup: &Backup, catalog: &Catalog) -> Result<()> {
+    let engine = Settings::parse(&settings_to_reuse(&backup.get(SETTINGS).await?))?.engine_with_ids()?;
+    let mut settings = engine.resolve(catalog).context("this build cannot serve what the backup's cluster did")?;
+    if let Some(model) = backup.get_if_listed(MODEL).await? {
+        settings.programs = catalog.resolve(&settings.programs, Some(ModelFile::new(str::from_utf8(&model)?)))?;
+    }
+    inherit(control, &Inheritance::of_served(settings)).await
 }
 
 /// Has logs that are being rebuilt go on with the old ones' programs, settings and orders.

@@ -83,7 +83,8 @@ impl Settings {
         Ok(engine)
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    /// The settings in the text of a file.
+    pub fn parse(text: &str) -> Result<Self> {
         toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())

@@ -32,13 +32,23 @@ impl Configuration {
 }
 
 impl ControlState {
+    /// The programs that are served in the end, once a coordinator has been started with these settings.
+    pub fn programs_after(&self, new: &Configuration) -> Vec<ProgramSpec> {
+        self.programs_asked_by(new).unwrap_or_else(|| self.settled_programs().clone())
+    }
+
+    /// Those that are served, or that the settings have asked for and that only wait for a reload.
+    pub(super) fn settled_programs(&self) -> &Vec<ProgramSpec> {
+        let waiting = self.served.trial.as_ref().filter(|trial| trial.is_automatic);
+        waiting.map_or(&self.served.programs, |trial| &trial.programs)
+    }
+
     /// The programs that are to be served, if the `new` settings ask for anything.
     pub(super) fn programs_asked_by(&self, new: &Configuration) -> Option<Vec<ProgramSpec>> {
         let Some(old) = &self.configured else { return Some(new.settings.programs.clone()) };
         let ((old_names, old_modelled), (names, modelled)) = (old.written(), new.written());
         let are_names_new = !names.is_empty() && names != old_names;
-        let pending = self.served.trial.as_ref().filter(|trial| trial.is_automatic);
-        let present = pending.map_or(&self.served.programs, |trial| &trial.programs);
+        let present = self.settled_programs();
         // A release's new built-in model takes the place of the old one, but not of a model that was promoted since.
         let is_overruled = old.names_built_in_model()
             && new.names_built_in_model()

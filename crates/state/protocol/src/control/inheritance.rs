@@ -8,6 +8,7 @@ use tidewater_programs::ProgramSpec;
 use super::backups::Held;
 use super::claims::Configuration;
 use super::state::{ControlRecord, ControlState, Orders};
+use crate::settings::Settings;
 
 const INHERITANCE: Format = Format { name: "inheritance of rebuilt logs", tag: *b"TWih", version: 1 };
 
@@ -22,8 +23,9 @@ impl Inheritance {
     pub fn of(state: &ControlState) -> Option<Self> {
         let ControlState {
             configured,
-            served,
             orders,
+            // A rebuild is a reload, so it takes up the programs that wait for one.
+            served: _,
             // Only whose are out of date is passed on.
             starts: _,
             // Every backup has these.
@@ -80,15 +82,19 @@ impl Inheritance {
             agreed: _,
             replaced_at: _,
         } = state;
-        // Programs that the settings have asked for wait only for a reload, and a rebuild is one.
-        let waiting = served.trial.as_ref().filter(|trial| trial.is_automatic);
-        let programs = waiting.map_or(&served.programs, |trial| &trial.programs);
-        Some(Self::new(configured.clone()?, programs.clone(), orders.clone(), state.stale_starts()))
+        Some(Self::new(configured.clone()?, state.settled_programs().clone(), orders.clone(), state.stale_starts()))
     }
 
     /// As much as an earlier release kept of a cluster whose rebuild it had prepared.
     pub fn of_held(held: Held) -> Self {
         Self::new(held.configuration, held.settings.programs, Orders::default(), ControlRecord::LastStarts(Vec::new()))
+    }
+
+    /// What a backup says was served. It is as if no coordinator had named programs or a model, so any that one does count.
+    pub fn of_served(settings: Settings) -> Self {
+        let served = settings.programs.clone();
+        let configuration = Box::new(Configuration { settings, replicas: 1, programs_as_written: String::new() });
+        Self(vec![ControlRecord::Inherit { configuration, served }.encode().into()])
     }
 
     fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders, starts: ControlRecord) -> Self {

@@ -3,6 +3,7 @@
 mod converted;
 mod folder;
 mod nodes;
+mod overruled;
 pub mod rebuilt;
 mod remembered;
 mod restored;
@@ -210,11 +211,12 @@ async fn operate(
         drop(host.store.put(&site.mark_key(), Default::default()).await);
     }
     if let Some(backup) = backup {
-        restored::restore_into(folder, &control, &backup, &settings).await?;
+        restored::restore_into(folder, &control, &backup, &settings, catalog).await?;
     }
     rebuilds.finish(folder, &control).await?;
     remembered::fill_in(&mut settings, folder, &control)?;
-    let settings = restored::over_restored(settings, folder, catalog, &control)?;
+    let settings = restored::over_restored(settings, folder)?;
+    overruled::ensure_none(&settings, catalog, &control)?;
     settings.engine_with_ids()?.ensure_window_to_end()?;
     remembered::explain_until(&settings, &control);
     settings.announce_trimming();
