@@ -343,6 +343,9 @@ async fn only_the_audit_log_names_a_subscriber() {
     let unaudited = guarded.client(Some(writer)).with_patience(Duration::ZERO).write(&flag).await;
     assert!(unaudited.unwrap_err().to_string().contains("audit log"));
     Reply::to(guarded.request(Method::GET, "/v1/suspects", reader)).await.assert_refused(503, "audit log");
+    let close =
+        async || guarded.client(Some(writer)).with_patience(Duration::ZERO).close(flag.sources[0].clone(), 9).await;
+    assert!(close().await.unwrap_err().to_string().contains("audit log"));
     let written = guarded.write(writer, "a,1,insert,1,2,1,\na,2,expire,3,4,,").await;
     assert_eq!(written.status, 200);
     let caller = format!("/v1/subscribers/1?min_cutoff={}", written.json()["position"]);
@@ -350,6 +353,9 @@ async fn only_the_audit_log_names_a_subscriber() {
     fs::remove_dir(&audit).unwrap();
     let is_counted = async || audit.exists() && guarded.audit_log().iter().any(|line| line["action"] == "expire");
     eventually("the expiry is recorded once it can be", is_counted).await;
+    eventually("the ids are closed", async || close().await.is_ok()).await;
+    let closing = &with("close_ids")[0];
+    assert!(closing["source"] == "a" && closing["below"] == 9, "{closing}");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
+use itertools::Itertools;
 use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
@@ -64,11 +65,16 @@ pub async fn list(
 )]
 pub async fn close(
     State(writes): State<Arc<Writes>>,
+    State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let Closing { source, below, runs } = body.receive(LOOKUP_BODY).await?.json(&headers)?;
+    // A feed closes runs of its own ids as it reads, and its calls must flow whatever becomes of the audit file.
+    let is_routine = caller.is_feed && below.is_none() && source.as_str().starts_with("kafka:");
+    let span = runs.iter().flatten().copied().minmax().into_option();
+    let line = Action::CloseIds { source: &source.clone(), below, runs: runs.len(), span };
     let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
     let (intent, change) = match below {
         Some(below) if runs.is_empty() => {
@@ -82,7 +88,11 @@ pub async fn close(
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
         }
     };
-    change_source(&writes, &caller, intent, change).await
+    let admitted = writes.admit(&caller, Kind::Batch, Write::new(&Record::Source(change), intent)).await?;
+    if !is_routine {
+        security.audit().record(&caller, vec![line]).await?;
+    }
+    Ok(Json(Acknowledgement { position: admitted.append().await? }))
 }
 
 /// Get ids that nothing else has had

@@ -80,6 +80,7 @@ pub enum Action<'a> {
     ExportLog { cutoff: Position },
     Retire { worker: &'a str, retired: bool },
     HandOver { source: &'a Source, token: &'a str },
+    CloseIds { source: &'a Source, below: Option<u64>, runs: usize, span: Option<(u64, u64)> },
     UndoImport { file: &'a str, source: &'a Source, rows: u64, accept_loss: bool },
     SwitchProgram { program: &'a str, on: bool },
     Advance { until: &'a str, forget_leaps: bool },
