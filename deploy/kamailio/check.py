@@ -80,7 +80,7 @@ with tempfile.TemporaryDirectory() as folder:
     with running("kamailio", "-DD", "-E", "-Y", folder, "-f", str(Path(__file__).with_name("kamailio.cfg"))):
         with running(sys.argv[1], "up", "--dir", f"{folder}/cluster", "--workers", "2", "--region=GB", "--programs=fraud"):
             flag_when_up()
-            for written in "07400123456", f"+{FRAUD}", f"00{FRAUD}":
+            for written in "07400123456", f"+{FRAUD}", f"00{FRAUD}", f"+{FRAUD};cpc=a/b?c", f"%2B{FRAUD}":
                 expect(written, "declined")
             expect("07400999999", "passed 0")
             expect("anonymous", "passed")

@@ -167,6 +167,8 @@ async fn a_number_is_taken_as_it_is_dialled_and_another_program_only_by_name() {
         ("+447400123456", MOBILE, 1000),
         ("00447400123456", MOBILE, 1000),
         ("447400123456", MOBILE, 1000),
+        ("+447400123456;cpc=ordinary", MOBILE, 1000),
+        ("07400123456;verstat=TN-Validation-Failed", MOBILE, 1000),
         ("2079460000", LONDON, 0),
         ("id:2079460000", 2_079_460_000, 1000),
     ] {
@@ -186,6 +188,19 @@ async fn a_number_is_taken_as_it_is_dialled_and_another_program_only_by_name() {
 
     client.switch_program("fraud", false).await.unwrap();
     eventually("no other score takes its place", async || get(&cluster, "/v1/screen/7").await.status == 409).await;
+}
+
+#[tokio::test]
+async fn without_a_region_two_zeros_stand_for_a_plus_and_one_is_refused() {
+    let cluster = start(&["--workers", "1"]).await;
+    apply(&cluster, "flag", &[Change::Flag(447_400_123_456)]).await;
+    for dialled in ["00447400123456", "00447400123456;cpc=ordinary", "+447400123456;cpc=ordinary"] {
+        let screened = cluster.client().screen_dialled(dialled, Wanted::LATEST).await.unwrap().value;
+        assert_eq!((screened.id, screened.score), (447_400_123_456, 1000), "{dialled}");
+    }
+    for national in ["07400123456", "007"] {
+        get(&cluster, &format!("/v1/screen/{national}")).await.assert_refused(400, "begins with 0");
+    }
 }
 
 #[tokio::test]

@@ -108,7 +108,20 @@ pub fn read(numbering: Numbering, text: &str) -> Result<Reading, Refusal> {
     if text.len() > WRITTEN_NUMBER_BYTES_MAX {
         return Err(Refusal::malformed(format!("a number is written in at most {WRITTEN_NUMBER_BYTES_MAX} bytes")));
     }
-    Ok(numbering.read(text.trim().as_bytes(), None))
+    let reading = numbering.read(text.trim().as_bytes(), None);
+    let by_rule = reading.by_rule.or_else(|flaw| as_signalled(numbering, text.trim()).ok_or(flaw));
+    Ok(Reading { by_rule, ..reading })
+}
+
+/// A switch that is refused lets the call through, and a caller chooses how its number is written. So this reads what
+/// a file may not have: the user of a SIP address with its parameters, and `00` for a plus where there is no region.
+fn as_signalled(numbering: Numbering, text: &str) -> Option<VertexId> {
+    let address = match (text.strip_prefix("00"), numbering) {
+        (Some(international), Numbering::Ids) => format!("tel:+{international}"),
+        _ if text.contains(';') => format!("tel:{text}"),
+        _ => return None,
+    };
+    numbering.parse(address.as_bytes(), None).ok()
 }
 
 /// Whether a segment of a path is a number that needs no decoding, but for a leading plus.
