@@ -158,12 +158,13 @@ def test_random_expressions_on_text_equal_duckdb_and_every_format_has_the_same_t
         try:
             rows = client.query(sql).rows
         except tidewater.Refused as refusal:
-            assert "nested at most 3 deep" in refusal.detail, (seed, sql)
-            outcomes["refused"] += 1
+            is_dialled = "no number begins as '0" in refusal.detail
+            assert is_dialled or "nested at most 3 deep" in refusal.detail, (seed, sql)
+            outcomes["dialled" if is_dialled else "refused"] += 1
             continue
         assert list(map(tuple, rows)) == truth.execute(for_duckdb).fetchall(), (seed, sql)
         outcomes["rows" if rows else "empty"] += 1
-    assert outcomes["rows"] > 300 and outcomes["refused"] < 20, outcomes
+    assert outcomes["rows"] > 300 and outcomes["refused"] < 20 and outcomes["dialled"] < 10, outcomes
 
     sql = "SELECT id, state, reason FROM marks"
     expected = sorted(truth.execute(sql).fetchall())

@@ -10,7 +10,7 @@ use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value, is_saturated
 use crate::choices::{case, coalesce};
 use crate::error::{Result, invalid};
 use crate::fractions;
-use crate::letters::{Pattern, like, substr};
+use crate::letters::{Pattern, like, refuse_dialled_prefix, substr};
 use crate::literal::{Comparison, as_written, subscriber, text};
 use crate::marks::Need;
 use crate::plan::{Planner, Set};
@@ -180,9 +180,9 @@ impl<'a> Binder<'a> {
             ast::Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
             ast::Expr::Between { expr, negated, low, high } => {
                 let value = self.bind(expr)?;
-                let low = self.comparable(low, value.shown_as, Comparison::Order)?;
+                let low = self.compared_with(low, &value, Comparison::Order)?;
                 refuse_chain(expr, value.shown_as, low.shown_as)?;
-                let high = self.comparable(high, value.shown_as, Comparison::Order)?;
+                let high = self.compared_with(high, &value, Comparison::Order)?;
                 if [&value, &low, &high].iter().all(|it| it.shown_as != Type::Fraction) {
                     return Ok(Typed::condition(Expr::Between(Box::new([value.expr, low.expr, high.expr])), *negated));
                 }
@@ -254,10 +254,10 @@ impl<'a> Binder<'a> {
             [self.number(left)?, self.number(right)?]
         } else if as_written(left).is_some() {
             let right = self.bind(right)?;
-            [self.comparable(left, right.shown_as, comparison)?, right]
+            [self.compared_with(left, &right, comparison)?, right]
         } else {
             let first = self.bind(left)?;
-            let second = self.comparable(right, first.shown_as, comparison)?;
+            let second = self.compared_with(right, &first, comparison)?;
             refuse_chain(left, first.shown_as, second.shown_as)?;
             [first, second]
         };
@@ -274,6 +274,17 @@ impl<'a> Binder<'a> {
 
     fn is_link(&self, expr: &Expr) -> bool {
         matches!((self.table, expr), (Some((Table::Links, _)), Expr::Column(link_columns::VALUE)))
+    }
+
+    fn compared_with(&mut self, tree: &ast::Expr, other: &Typed, comparison: Comparison) -> Result<Typed> {
+        text(tree).map_or(Ok(()), |text| refuse_dialled_prefix(self, &other.expr, text))?;
+        self.comparable(tree, other.shown_as, comparison)
+    }
+
+    /// Whether this is a column of subscribers' numbers.
+    pub(crate) fn is_id(&self, expr: &Expr) -> bool {
+        let fields = self.table.into_iter().flat_map(|(table, _)| self.planner.catalog.fields(table));
+        fields.into_iter().any(|field| field.shown_as == Type::Id && field.value == *expr)
     }
 
     /// Binds what is compared with a value of the type `other`.
@@ -299,7 +310,7 @@ impl<'a> Binder<'a> {
         let mut member = self.bind(tree)?;
         match target {
             ast::InTarget::List(list) => {
-                let items = list.iter().map(|item| self.comparable(item, member.shown_as, Comparison::Equality));
+                let items = list.iter().map(|item| self.compared_with(item, &member, Comparison::Equality));
                 let items = items.collect::<Result<Vec<_>>>()?;
                 if items.iter().chain([&member]).any(|it| it.shown_as == Type::Fraction) {
                     let equals = |it| fractions::apply(self.planner, Operator::Equal, self.planner.copy(&member)?, it);

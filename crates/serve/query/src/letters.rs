@@ -37,6 +37,7 @@ pub(crate) struct Pattern<'a> {
 pub(crate) fn like(binder: &mut Binder, operand: &ast::Expr, written: &Pattern) -> Result<Expr> {
     let (pattern, typed, planner) = (written.normalised()?, bind(binder, operand, "LIKE")?, binder.planner);
     planner.spend(pattern.len())?;
+    refuse_dialled_prefix(binder, &typed.expr, &pattern)?;
     let Some(Domain { listed, may_be_digits }) = Domain::of(binder, &typed)? else {
         return like_number(typed.expr, &pattern);
     };
@@ -69,6 +70,18 @@ fn like_number(number: Expr, pattern: &str) -> Result<Expr> {
         Some(Ok(prefix)) => Expr::StartsWith(Box::new(number), prefix),
         _ => Expr::Like(Box::new(number), Spelling::Number, pattern.into()),
     })
+}
+
+/// An id has neither a plus nor a leading zero, so its first digits would never be a prefix as it is dialled.
+pub(crate) fn refuse_dialled_prefix(binder: &Binder, digits: &Expr, text: &str) -> Result<()> {
+    match digits {
+        Expr::Substring(number, Spelling::Number, Slice { start: 1, .. })
+            if text.starts_with(['+', '0']) && binder.is_id(number) =>
+        {
+            invalid(format!("no number begins as '{text}' does; begin with the country's code, without + or 00"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// It gives text, also of a number, so that leading zeros count.
