@@ -10,7 +10,7 @@ use csv::StringRecord;
 use tidewater_client::{Acknowledgement, Client, REVIEW_ITEMS_USUAL, Review, ReviewItem, Stamped, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::{Output, table};
-use tidewater_model::{Change, VertexId};
+use tidewater_model::{Change, Position, VertexId};
 
 use super::flag;
 
@@ -72,10 +72,29 @@ async fn save_verdicts(client: &Client, file: &Path, output: Output) -> Result<(
     let change = |(&id, &is_fraud)| if is_fraud { Change::Flag(id) } else { Change::Clear(id) }.only_if(None);
     let position = flag::send(client, &Vec::from_iter(verdicts.iter().map(change)), "Reviewed").await?;
     // Waiting lets the next queue leave them out. The marks are durable whether or not a superstep comes in time.
-    client.status(Wanted::including(position)).await.ok();
-    let fraud = verdicts.values().filter(|&&is_fraud| is_fraud).count();
-    output.print(&Acknowledgement { position }, |_| {
-        format!("Saved {fraud} flags and {} clearances, for the numbers that had no mark.", verdicts.len() - fraud)
+    let outcome = describe_outcome(client, &verdicts, position).await.unwrap_or_else(|error| {
+        format!("The verdicts are durable, and apply to the numbers that had no mark. Which did is not known: {error}")
+    });
+    output.print(&Acknowledgement { position }, |_| outcome)
+}
+
+/// A verdict never undoes a colleague's, so only the results tell which are in effect.
+async fn describe_outcome(client: &Client, verdicts: &BTreeMap<VertexId, bool>, position: Position) -> Result<String> {
+    let (mut flags, mut clearances, mut overruled) = (0, 0, Vec::new());
+    for (&id, &is_fraud) in verdicts {
+        let mark = client.mark_of(id, Wanted::including(position)).await?.value.mark;
+        match (is_fraud, mark.as_ref().map_or("unmarked", |mark| &mark.state)) {
+            (true, "flagged") => flags += 1,
+            (false, "cleared") => clearances += 1,
+            (_, state) => overruled.push(format!("\n  {id} is {state}")),
+        }
+    }
+    let in_effect = format!("{flags} flags and {clearances} clearances are in effect.");
+    Ok(match overruled.len() {
+        0 => in_effect,
+        count => {
+            format!("{in_effect} {count} verdicts were not saved, since somebody disagrees:{}", overruled.concat())
+        }
     })
 }
 

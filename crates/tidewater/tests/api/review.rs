@@ -51,7 +51,10 @@ async fn verdicts_on_the_queue_become_marks_that_the_next_training_learns_from()
     let change = if *disputed.get() { Change::Clear } else { Change::Flag };
     apply(&cluster, "colleague", &[change(*disputed.key())]).await;
     *disputed.get_mut() ^= true;
-    run("review --verdicts queue.csv").unwrap();
+    let (disputed, said) = (*disputed.key(), run("review --verdicts queue.csv").unwrap());
+    let flags = truth.values().skip(1).filter(|&&is_fraud| is_fraud).count();
+    assert!(said.contains(&format!("{flags} flags and {} clearances", 17 - flags)), "{said}");
+    assert!(said.contains("1 verdicts were not saved") && said.contains(&format!("{disputed} is")), "{said}");
     for (&id, &is_fraud) in &truth {
         let mark = cluster.client().mark_of(id, Wanted::LATEST).await.unwrap().value.mark.unwrap();
         assert_eq!(mark.state, if is_fraud { "flagged" } else { "cleared" }, "{id}");
