@@ -60,6 +60,22 @@ pub struct ImportedRound {
 /// Whether each of some features is above a threshold.
 type Answers = BTreeMap<(u8, u8), bool>;
 
+/// These answers and one more, with only the narrowest bound on each side of a feature. `None` if no subscriber gives
+/// them all: LightGBM also parts missing values from the rest, and values that lie between the same two bytes.
+fn narrowed(answers: &Answers, feature: u8, threshold: u8, is_above: bool) -> Option<Answers> {
+    let bound = |side| answers.iter().find(|it| it.0.0 == feature && *it.1 == side).map(|it| it.0.1);
+    let is_past = |bound: u8| if is_above { threshold >= bound } else { threshold <= bound };
+    if bound(!is_above).is_some_and(is_past) {
+        return None;
+    }
+    let mut answers = answers.clone();
+    if bound(is_above).is_none_or(is_past) {
+        answers.retain(|&(other, _), &mut answer| (other, answer) != (feature, is_above));
+        answers.insert((feature, threshold), is_above);
+    }
+    Some(answers)
+}
+
 /// The leaves that share an oblivious tree, each with its points.
 #[derive(Default)]
 struct Part {
@@ -133,14 +149,7 @@ impl<'a> Section<'a> {
             }
             let threshold = thresholds[node] as u8;
             for (is_above, children) in [false, true].into_iter().zip(&children) {
-                // Two thresholds may lie between the same bytes, and no subscriber lies between those.
-                if answers.get(&(feature, threshold)) == Some(&!is_above) {
-                    continue;
-                }
-                let mut answers = answers.clone();
-                // A later question about a feature is the narrower one, so an earlier one with its answer adds nothing.
-                answers.retain(|&(other, _), &mut answer| (other, answer) != (feature, is_above));
-                answers.insert((feature, threshold), is_above);
+                let Some(answers) = narrowed(&answers, feature, threshold, is_above) else { continue };
                 if answers.len() > DEPTH {
                     return Err(ImportError::Depth);
                 }
@@ -300,6 +309,23 @@ mod tests {
             );
             let round = ImportedRound::from_lightgbm(&file, 1, 1).unwrap();
             assert_eq!([3, 4].map(|contacts| forest::points(&round.trees, &[contacts; FEATURES])), [80, 320]);
+        }
+    }
+
+    #[test]
+    fn every_subscriber_reaches_one_leaf_whichever_threshold_is_asked_first() {
+        for (first, second, is_right) in (0..18_u8).map(|it| (2 + it % 3, 2 + it / 3 % 3, it >= 9)) {
+            let children = if is_right { "-1 -2\nright_child=1 -3" } else { "1 -2\nright_child=-1 -3" };
+            let file = format!(
+                "tree\nobjective=cross_entropy\nfeature_names=all.contacts\nTree=0\nsplit_feature=0 0\n\
+                 threshold={first}.5 {second}.5\ndecision_type=2 2\nleft_child={children}\nleaf_value=1 2 4\nend of trees"
+            );
+            let round = ImportedRound::from_lightgbm(&file, 1, 1).unwrap();
+            for contacts in 0..8 {
+                let deeper = if contacts > second { 320 } else { 160 };
+                let expected = if (contacts > first) == is_right { deeper } else { 80 };
+                assert_eq!(forest::points(&round.trees, &[contacts; FEATURES]), expected, "{contacts} in {file}");
+            }
         }
     }
 
