@@ -47,7 +47,7 @@ pub fn run(shell: &Shell, checker: &Path) -> Result<()> {
     cmd!(shell, "target/release/tidewater simulate {workload...} --out {CALLS}").run()?;
 
     let root = shell.current_dir();
-    let verdicts = parallel::run(RUNS, CORES_PER_RUN, |arguments, _| {
+    let verdicts = parallel::run(RUNS, CORES_PER_RUN, |arguments| {
         let verdict = parallel::output(Command::new("python3").arg(checker).args(*arguments).current_dir(&root));
         let has_passed = verdict.is_ok();
         println!("accept {}\n    {}", arguments.join(" "), verdict.unwrap_or_else(|why| format!("FAILED: {why}")));

@@ -8,13 +8,11 @@ use anyhow::{Result, ensure};
 use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
-/// Starts the jobs in order, and returns their results in any order. `work` is also given its thread's number, which
-/// no other job has at the time.
-pub fn run<J: Sync, R: Send>(jobs: &[J], cores_per_job: usize, work: impl Fn(&J, usize) -> R + Sync) -> Result<Vec<R>> {
+/// Starts the jobs in order, and returns their results in any order.
+pub fn run<J: Sync, R: Send>(jobs: &[J], cores_per_job: usize, work: impl Fn(&J) -> R + Sync) -> Result<Vec<R>> {
     let threads = thread::available_parallelism().map_or(1, NonZero::get).div_ceil(cores_per_job);
     let pool = ThreadPoolBuilder::new().num_threads(threads.min(jobs.len())).build()?;
-    let work = |job| work(job, pool.current_thread_index().unwrap_or_default());
-    Ok(pool.install(|| jobs.iter().par_bridge().map(work).collect()))
+    Ok(pool.install(|| jobs.iter().par_bridge().map(&work).collect()))
 }
 
 /// What a command printed, as the error if it failed. It is held back so that jobs' lines are not mixed.

@@ -65,7 +65,7 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
     let (trials, build) = (Trial::all(shell)?, Build::new(shell)?);
 
     println!("| Planted bug | Caught in | By |\n|---|---|---|");
-    let catches = parallel::run(&chosen, 1, |bug, _| {
+    let catches = parallel::run(&chosen, 1, |bug| {
         let (likely, others): (Vec<_>, Vec<_>) = trials.iter().partition(|trial| trial.name() == bug.caught_in);
         for (number, &trial) in likely.iter().chain(&others).enumerate() {
             if number == likely.len() {
@@ -81,7 +81,7 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
 
     // A bug was caught only if what failed with it passes without it.
     let failed = Vec::from_iter(BTreeSet::from_iter(catches.iter().flatten()));
-    let controls = parallel::run(&failed, 1, |trial, _| match build.failure(trial, None)? {
+    let controls = parallel::run(&failed, 1, |trial| match build.failure(trial, None)? {
         Some(failure) => bail!("{trial} fails with every bug off: {failure}"),
         None => Ok(()),
     })?;
