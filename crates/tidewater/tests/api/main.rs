@@ -54,6 +54,7 @@ mod replicas;
 mod reports;
 mod restore;
 mod review;
+mod room;
 mod rules;
 mod scored_fields;
 mod screening;

@@ -203,6 +203,11 @@ impl Reader {
         self.0.selector.latest_of(replica)
     }
 
+    /// One replica's newest summary, however old. No answer may come from it, but its figures are better than none.
+    pub fn last_heard_of(&self, replica: usize) -> Option<Answer<Arc<Summary>>> {
+        self.0.selector.view().of(replica).map(ReplicaView::into_summary)
+    }
+
     /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
     /// what is left of the wait.
     pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {

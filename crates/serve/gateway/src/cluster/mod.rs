@@ -287,12 +287,15 @@ impl Cluster {
     }
 
     /// The superstep by whose memory writes are judged, and whether any replica is at work on the next one.
+    /// A shadow counts for neither, since nobody is answered from it.
     pub fn memory(&self) -> Option<(Arc<Summary>, bool)> {
         let (reader, healths) = (self.connected()?, self.monitor.get()?.replicas());
-        let replicas = Vec::from_iter(healths.iter().enumerate().filter_map(|(replica, health)| {
-            Some((reader.latest_of(replica)?.value, is_in_step(reader, replica, health)))
+        let is_shadow = |replica| reader.control().read(|state| state.replica(replica).is_shadow());
+        let serving = Vec::from_iter(healths.iter().enumerate().filter(|&(replica, _)| !is_shadow(replica)));
+        let replicas = Vec::from_iter(serving.iter().filter_map(|&(replica, health)| {
+            Some((reader.last_heard_of(replica)?.value, is_in_step(reader, replica, health)))
         }));
-        let is_at_work = healths.iter().any(|health| health.is_up_to_date() || matches!(health, Health::Stale(_)));
+        let is_at_work = serving.iter().any(|(_, health)| health.is_up_to_date() || matches!(health, Health::Stale(_)));
         Some((deciding(replicas)?, is_at_work))
     }
 

@@ -391,13 +391,13 @@ impl Writes {
     pub fn sketch_key(&self) -> Option<u64> {
         let reader = self.cluster.connected()?;
         let mut replicas = reader.control().read(ControlState::replica_numbers);
-        Some(replicas.find_map(|replica| reader.latest_of(replica))?.layout.epoch.home_key)
+        Some(replicas.find_map(|replica| reader.last_heard_of(replica))?.layout.epoch.home_key)
     }
 
     fn has_memory_limit(&self) -> bool {
         self.cluster.connected().is_some_and(|reader| {
             let replicas = reader.control().read(ControlState::replica_numbers);
-            replicas.filter_map(|replica| reader.latest_of(replica)).any(|it| it.value.limit_bytes().is_some())
+            replicas.filter_map(|replica| reader.last_heard_of(replica)).any(|it| it.value.limit_bytes().is_some())
         })
     }
 
@@ -452,7 +452,7 @@ impl Writes {
     async fn await_first_figures(&self, demand: Demand) -> Result<(), Refusal> {
         let rows = demand.inserts + demand.marks;
         if rows > 0
-            && self.cluster.latest().is_none()
+            && self.cluster.memory().is_none()
             && self.taken_unheard.fetch_add(rows, Ordering::Relaxed) + rows > BATCH_UPDATES_MAX as u64
         {
             let why = "no superstep has told this gateway how much room the workers have, and it has used its budget \
@@ -506,13 +506,15 @@ impl Writes {
         }
         let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
         let demand = if summary.is_memory_full { demand.with_window(self.cluster.window(), &summary) } else { demand };
-        let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
+        let has_run_out = !is_at_work && self.cluster.is_out_of_memory();
+        let outcome = if has_run_out && demand.inserts + demand.marks > 0 {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
         } else {
             self.room.reserve(demand, sketch, is_placed.then_some(self.import_shape), &summary)
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
-        if is_refused && (summary.is_memory_full || (is_limited && demand.inserts > 0 && !is_at_work)) {
+        // Where only the waiting writes have used the room up, ending calls early would free none of it.
+        if is_refused && (summary.is_memory_full || (has_run_out && demand.inserts > 0)) {
             self.cluster.frontend(Duration::ZERO).await?.advance_window().await?;
         }
         outcome
