@@ -1,8 +1,11 @@
 """Arrow tables and pandas frames, in and out. This module needs the `tables` extra."""
 
 import io
+import re
+import time
 from collections.abc import Sequence
 from datetime import datetime
+from decimal import Decimal
 
 import msgspec
 import msgspec.inspect
@@ -18,6 +21,10 @@ _FIELDS = ("duration", "kind", "answered", "imei", "cell")
 _SECONDS_MAX = 65_535
 # Nearly three hours. Most calls last for more milliseconds than this.
 _HOURS_LONG = 10_000
+_DAY = 86_400
+_NOT_TIME = "is not called `time`; rename it, or drop it to date the calls now"
+_NAME_OF_A_TIME = re.compile(r"time|date|stamp|epoch|(^|[\W_])(ts|at|when|start|started|begin|began)$", re.IGNORECASE)
+_WRITTEN_TIME = re.compile(r"(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\w{1,3}[-/.]\d{2,4})[T ]+\d\d?:\d\d")
 _NO_ZONE = (
     "the column `time` has times without a zone, which could be hours off; say which it is, as with "
     '`frame["time"].dt.tz_localize("Europe/London")` or `pyarrow.compute.assume_timezone(column, "UTC")`'
@@ -90,6 +97,10 @@ def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -
             columns[name] = _whole_numbers(name, column, kind)
         except pa.ArrowException as error:
             raise ValueError(f"the column `{name}` does not fit {kind}: {error}") from error
+    if _column(table, "time") is None:
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            if name.strip().lower() not in (*columns, *_FIELDS) and _holds_times(name, column):
+                raise ValueError(f"the column `{name}` holds times, but {_NOT_TIME}")
     if not set(fields) <= set(_FIELDS):
         raise ValueError(f"`fields` is a list of some of {', '.join(_FIELDS)}")
     for name in _FIELDS if fields else ():
@@ -134,10 +145,39 @@ def _from_frame(frame: pd.DataFrame) -> pa.Table:
     table = pa.table(columns, names=names)
     levels = map(frame.index.get_level_values, range(frame.index.nlevels))
     if _column(table, "time") is None and any(
-        it.dtype.kind == "M" or it.inferred_type in ("date", "datetime", "period") for it in levels
+        it.dtype.kind == "M"
+        or it.inferred_type in ("date", "datetime", "period")
+        or (
+            _column(table, str(it.name).strip().lower()) is None
+            and _look_like_times(str(it.name), it.dropna()[:100].tolist())
+        )
+        for it in levels
     ):
-        raise ValueError("the index holds times, but is not called `time`; rename it, or drop it to date the calls now")
+        raise ValueError(f"the index holds times, but {_NOT_TIME}")
     return table
+
+
+def _holds_times(name: str, column: pa.ChunkedArray) -> bool:
+    kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    if pa.types.is_timestamp(kind) or pa.types.is_date(kind) or getattr(kind, "extension_name", "") == "pandas.period":
+        return bool(column.null_count < len(column))
+    return not pa.types.is_temporal(kind) and _look_like_times(name, column.drop_null()[:100].to_pylist())
+
+
+def _look_like_times(name: str, values: list[object]) -> bool:
+    """As a feed judges a record: by a value that is a time of the last year, or by the name and the digits for a date."""
+    now, is_named_so = time.time(), bool(_NAME_OF_A_TIME.search(name.strip()))
+
+    def is_time(value: object) -> bool:
+        text = str(value).strip()
+        whole = text.partition(".")[0]
+        if whole.isdecimal() and len(whole) <= 20:
+            is_recent = any(-_DAY < now - int(whole) / 1000**power < 366 * _DAY for power in range(4))
+            return is_recent or (is_named_so and len(whole) >= 8)
+        return bool(_WRITTEN_TIME.match(text)) or (is_named_so and sum(map(str.isdigit, text)) >= 6)
+
+    scalars = [it for it in values if isinstance(it, str | int | float | Decimal)]
+    return 2 * sum(map(is_time, scalars)) > len(values)
 
 
 def _ensure_zones(frame: pd.DataFrame) -> None:

@@ -20,7 +20,7 @@ pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut tables = Tables::default();
     for path in paths {
         if !path.is_dir() {
-            tables.ensure_not_removed(path)?;
+            tables.ensure_as_written(path)?;
             files.push(path.clone());
             continue;
         }
