@@ -14,7 +14,8 @@ use super::verdict::Closing;
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
 /// Only gateways keep other writers off these, since a stored log may have records that use such names.
-const ADMITTED_MARKS: [&str; 7] = [":term", ":skip", ":fed", ":from", ":redo", ":used", ":rows"];
+const ADMITTED_MARKS: [&str; 13] =
+    [":term", ":skip", ":fed", ":from", ":redo", ":used", ":rows", ":key", ":beg", ":end", ":did", ":ids", ":sql"];
 /// A feed closes the first before it looks for used ids, and the second when it has found none.
 const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 

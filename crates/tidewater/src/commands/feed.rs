@@ -72,7 +72,8 @@ struct Reading {
     /// TIDEWATER_REGISTRY_AUTHORIZATION gives the header Authorization
     #[arg(long, value_name = "URL", conflicts_with = "csv", help_heading = "Fields")]
     registry: Option<String>,
-    /// Only the rows that meet this condition are calls, as in "type = 'MOC'". The others are left out for good
+    /// Only the rows that meet this condition are calls, as in "type = 'MOC'". A changed condition also takes what
+    /// the earlier ones left out
     #[arg(long = "where", value_name = "CONDITION", help_heading = "Fields")]
     condition: Option<Condition>,
     /// Each element of this array in a record is a call, whose members are named as in --dst FIELD.callee
@@ -222,8 +223,19 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
 
 async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> Result<()> {
     let kafka = Kafka { nominal_group: ends.group.clone().unwrap_or("tidewater-feed".into()), ..ends.kafka() };
-    let Recovered { calls, doubtful, unreadable, ambiguous, undated, needless, old, imported, foreign, advice } =
-        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, imported).await?;
+    let Recovered {
+        calls,
+        doubtful,
+        unreadable,
+        ambiguous,
+        undated,
+        renamed,
+        needless,
+        old,
+        imported,
+        foreign,
+        advice,
+    } = tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, imported).await?;
     let applied = calls.saturating_sub(old + imported);
     println!("{applied} letters are calls, and the cluster has each of them once.");
     if old > 0 {
@@ -246,6 +258,7 @@ async fn recover_letters(ends: &Ends, mapping: &Mapping, imported: Imported) -> 
     }
     ensure!(ambiguous == 0, "{ambiguous} letters have a number that fits two readings. Give --if-ambiguous");
     ensure!(undated == 0, "{undated} letters seem to have a time that is not read. Give --time or --kafka-time");
+    ensure!(renamed == 0, "{renamed} letters seem to have a field under another name. Give both, as in secs,length");
     ensure!(unreadable == 0, "{unreadable} letters are not calls by this mapping. Another may still read them");
     ensure!(foreign == 0, "{foreign} records are not dead letters of a topic that this cluster is fed from");
     Ok(())

@@ -136,8 +136,7 @@ impl CallFeed {
             }
             self.report(tried);
             loop {
-                let Recovered { ambiguous, undated, .. } = recovery.try_more().await?;
-                findings.note(ambiguous > 0, undated > 0);
+                note(findings, &recovery.try_more().await?);
             }
         };
         tokio::select! {
@@ -188,9 +187,14 @@ impl CallFeed {
 
 async fn try_letters(recovery: &mut Recovery<'_>, findings: &Findings) -> Result<Recovered, Error> {
     let recovered = recovery.catch_up().await?;
-    findings.note(recovered.ambiguous > 0, recovered.undated > 0);
+    note(findings, &recovered);
     findings.are_tried.set(true);
     Ok(recovered)
+}
+
+fn note(findings: &Findings, recovered: &Recovered) {
+    findings.note(recovered.ambiguous > 0, recovered.undated > 0);
+    findings.note_moved_field(recovered.renamed > 0);
 }
 
 /// On a thread of its own, so that the lag is still measured while the feed waits for the cluster.

@@ -46,6 +46,7 @@ pub(crate) struct Origin {
     pub id_source: Option<Source>,
     /// The cluster whose feed set it aside, if it says.
     pub cluster: Option<ClusterId>,
+    pub topic: Option<String>,
     pub topic_id: TopicId,
     pub partition: i32,
     pub offset: u64,
@@ -63,6 +64,7 @@ impl Origin {
             source: Source::new(source).ok()?,
             id_source: header::<String>(letter, ID_SOURCE_HEADER).and_then(|name| Source::new(name).ok()),
             cluster: header(letter, CLUSTER_HEADER),
+            topic: header(letter, TOPIC_HEADER),
             topic_id: header(letter, TOPIC_ID_HEADER)?,
             partition: header(letter, PARTITION_HEADER).filter(|number| (0..=PARTITION_MAX).contains(number))?,
             offset: header(letter, OFFSET_HEADER)?,
@@ -111,6 +113,16 @@ impl Findings {
         let ambiguity = is_ambiguous.then_some("--if-ambiguous, since some have numbers that fit two readings");
         let time = has_unread_time.then_some("--time or --kafka-time, since some seem to have a time that is not read");
         self.lacking_option.update(|known| known.or(ambiguity).or(time));
+    }
+
+    pub fn note_moved_field(&self, has_moved: bool) {
+        let names = has_moved.then_some("both names of a field, as in secs,length, since some seem to have another");
+        self.lacking_option.update(|known| known.or(names));
+    }
+
+    pub fn note_flaw(&self, flaw: &Flaw) {
+        self.note(flaw.is_ambiguous(), flaw.is_unread_time());
+        self.note_moved_field(flaw.is_moved_field());
     }
 
     pub fn may_give_up(&self) -> bool {

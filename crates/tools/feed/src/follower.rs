@@ -4,6 +4,8 @@
 //! of offsets that have no record, and tells the cluster how far it has read. Wherever going on would drop a call, it
 //! stops instead.
 
+mod retaking;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,7 +29,7 @@ use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
-use crate::inserts::{CallWriter, Entry, Outcome, batch_ranges, extend_runs};
+use crate::inserts::{CallWriter, Entry, Ids, Outcome, batch_ranges, extend_runs};
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::parallel::map_beside;
@@ -35,6 +37,7 @@ use crate::probe::Probe;
 use crate::progress::Progress;
 use crate::record_ids::{RecordIds, ensure_used_by_letters};
 use crate::rereading::first_calls;
+use crate::retake::Retaker;
 use crate::scrutiny::Scrutiny;
 use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
@@ -140,7 +143,7 @@ impl<'a> Follower<'a> {
 
         let consumer = Arc::clone(&self.consumer);
         let mut arrivals = consumer.stream();
-        let mut resumed = Some(Partitions::new());
+        let (mut resumed, mut retaker) = (Some(Partitions::new()), None::<Retaker<'_>>);
         let (mut deadline, mut next_look) = (Instant::now(), Instant::now());
         let keep = |record: BorrowedMessage<'_>| Served {
             record: record.detach(),
@@ -149,6 +152,7 @@ impl<'a> Follower<'a> {
         };
         loop {
             let (mut served, mut is_blocked) = (Vec::new(), false);
+            let retake = resumed.as_ref().and_then(retaking::next_segment);
             tokio::select! {
                 mut arrived = next_arrivals(&mut arrivals, |arrival| arrival.map(keep)) => {
                     let lost = arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count();
@@ -160,6 +164,7 @@ impl<'a> Follower<'a> {
                 }
                 _ = self.rebalances.changed() => resumed = None,
                 () = sleep_until(deadline) => {}
+                () = std::future::ready(()), if retake.is_some() => {}
             }
             if self.rebalances.borrow_and_update().has_changed() {
                 resumed = None;
@@ -187,11 +192,14 @@ impl<'a> Follower<'a> {
                     resumed = None;
                 } else {
                     self.note_progress(&served, partitions)?;
+                    if let Some(next) = retake {
+                        self.retake(&mut retaker, next, &mut dead_letters, partitions).await?;
+                    }
                 }
             }
             if resumed.is_none() {
                 // Whatever has arrived came from the group's offsets, and will come again if it is needed.
-                resumed = Some(self.resume().await?);
+                (resumed, retaker) = (Some(self.resume().await?), None);
                 deadline = Instant::now();
             }
             let is_refused = self.dates.lock().await.refusals();
@@ -239,14 +247,18 @@ impl<'a> Follower<'a> {
         if !standings.is_empty() {
             block_in_place(|| self.consumer.assign(&places))?;
         }
-        let mut figures = self.figures.partitions.lock();
-        figures.retain(|partition, _| standings.contains_key(partition));
-        for (&partition, &Standing { read_below, .. }) in &standings {
-            figures.entry(partition).or_default().read_below = read_below;
+        {
+            let mut figures = self.figures.partitions.lock();
+            figures.retain(|partition, _| standings.contains_key(partition));
+            for (&partition, &Standing { read_below, .. }) in &standings {
+                figures.entry(partition).or_default().read_below = read_below;
+            }
         }
         self.judged_below.replace(standings.iter().map(|(&partition, it)| (partition, it.seen_below)).collect());
         let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing));
-        Ok(standings.into_iter().map(start).collect())
+        let mut partitions = Partitions::from_iter(standings.into_iter().map(start));
+        self.enter_stretches(&mut partitions).await?;
+        Ok(partitions)
     }
 
     /// Sends the calls again that a skipped position may have held, as far as Kafka still has them.
@@ -262,7 +274,7 @@ impl<'a> Follower<'a> {
                 first_calls(&probe, &self.topic, (&self.ids, &self.feed.mapping), (partition, &source), offsets)
                     .await?;
             if entries.is_empty() || self.is_of_this_topic(&probe.servers())? {
-                self.scrutiny.admit(entries.iter().map(|it| &it.contents), &[(partition, from)].into()).await?;
+                self.scrutiny.admit(&mut entries, &[(partition, from)].into()).await?;
                 self.dates.lock().await.leave_out_old(&mut entries).await?;
                 self.writer.write(&mut entries).await?;
                 from = next;
@@ -318,6 +330,9 @@ impl<'a> Follower<'a> {
         let read_below = progress.read_below();
         progress.has_rows |= standing.has_rows;
         if progress.ends_with_gap() {
+            if let Some(stretches) = &progress.stretches {
+                self.ledger.note([stretches.end_at(read_below)].into_iter()).await?;
+            }
             self.ledger.note_void(partition, read_below).await?;
         }
         // Gaps that this feed has yet to reach may be markers that its predecessor had no time to close.
@@ -356,7 +371,8 @@ impl<'a> Follower<'a> {
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
         let (mut entries, mut places) = (Vec::new(), BTreeMap::new());
         let servers = BTreeSet::from_iter(served.iter().map(|it| it.broker));
-        let (ids, schemas) = (&self.ids, self.feed.mapping.schemas_of(served.iter().map(|it| &it.record)).await?);
+        let (ids, schemas) =
+            (&self.ids, self.feed.mapping.schemas_of(&self.feed.topic, served.iter().map(|it| &it.record)).await?);
         let read = |Served { record, .. }: &Served| ids.entry(record, &sources[&record.partition()], &schemas);
         let (read, is_of_this_topic) = block_in_place(|| map_beside(served, read, || self.is_of_this_topic(&servers)));
         for (Served { record, .. }, entry) in served.iter().zip(read) {
@@ -370,13 +386,13 @@ impl<'a> Follower<'a> {
             places.entry(partition).or_insert(offset);
             let is_own = entry.source == sources[&partition];
             progress.has_rows |= is_own && entry.has_rows();
-            entries.push(Entry { is_among_rows: is_own && progress.has_rows, ..entry });
+            entries.push(Entry { ids: Ids::of_source(is_own && progress.has_rows), ..entry });
         }
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
         if !is_of_this_topic? {
             return Ok(false);
         }
-        self.scrutiny.admit(entries.iter().map(|it| &it.contents), &places).await?;
+        self.scrutiny.admit(&mut entries, &places).await?;
         self.dates.lock().await.await_window(self.feed, &entries).await?;
         for batch in batch_ranges(&entries) {
             let marks = self.marks(&served[batch.clone()], partitions);
@@ -391,7 +407,7 @@ impl<'a> Follower<'a> {
             self.dead_end.borrow_mut().note(contents, record.timestamp().to_millis().unwrap_or(0));
             self.figures.filtered_rows.inc_by(contents.left_out.into());
             if let Some(flaw) = &contents.flaw {
-                self.findings.note(flaw.is_ambiguous(), flaw.is_unread_time());
+                self.findings.note_flaw(flaw);
                 progress_of(partitions, record.partition()).note_letter();
                 self.figures.dead_letters.inc();
             }
@@ -415,6 +431,9 @@ impl<'a> Follower<'a> {
                 let last = progress_of(partitions, partition).note_last_record(fingerprint, *leader_epoch);
                 marks.extend(self.ledger.last_record_marks(partition, last));
             }
+            marks.extend(
+                partitions[&partition].stretches.as_ref().map(|it| it.end_at(record.offset().cast_unsigned() + 1)),
+            );
             marks.push(SourceChange::CloseRuns { source: self.ledger.read_mark(partition), runs });
         }
         marks

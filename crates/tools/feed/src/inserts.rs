@@ -20,8 +20,24 @@ pub(crate) struct Entry {
     pub source: Source,
     pub offset: u64,
     pub contents: Contents,
-    /// Whether the source's [rows](rows_of) are in use, so that even a plain record would leave a gap among them.
-    pub is_among_rows: bool,
+    pub ids: Ids,
+}
+
+/// Which ids a record uses up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ids {
+    /// Its own, and those of its rows if it has several.
+    Plain,
+    /// Those of rows in any case. The source's [rows](rows_of) are in use, so even a plain record would leave a gap.
+    AmongRows,
+    /// Only those of its calls, which are [taken later](crate::retake). The source is one of rows.
+    Retaken,
+}
+
+impl Ids {
+    pub fn of_source(has_rows: bool) -> Self {
+        if has_rows { Self::AmongRows } else { Self::Plain }
+    }
 }
 
 impl Entry {
@@ -33,7 +49,7 @@ impl Entry {
     }
 
     pub fn has_rows(&self) -> bool {
-        self.contents.calls.iter().any(|call| call.row.is_some())
+        self.ids == Ids::Retaken || self.contents.calls.iter().any(|call| call.row.is_some())
     }
 }
 
@@ -146,7 +162,8 @@ pub(crate) fn batch_ranges(entries: &[Entry]) -> Vec<Range<usize>> {
     let (mut ranges, mut updates) = (Vec::<Range<usize>>::new(), 0);
     for (index, entry) in entries.iter().enumerate() {
         // A record among rows may also bring a second run to close, and a batch's closings are limited too.
-        let needed = 1 + if entry.has_rows() { entry.contents.calls.len() } else { entry.is_among_rows.into() };
+        let needed =
+            1 + if entry.has_rows() { entry.contents.calls.len() } else { (entry.ids == Ids::AmongRows).into() };
         match ranges.last_mut() {
             Some(last) if updates + needed <= BATCH_UPDATES_MAX => (last.end, updates) = (index + 1, updates + needed),
             _ => {
@@ -162,7 +179,8 @@ pub(crate) fn batch_ranges(entries: &[Entry]) -> Vec<Range<usize>> {
 fn batches(entries: &[Entry], marks: &[SourceChange]) -> Vec<Batch> {
     let (mut batches, mut batch) = (Vec::new(), Builder::default());
     for entry in entries.iter().filter(|entry| entry.has_rows()) {
-        let (source, first) = (rows_of(&entry.source), *row_ids(entry.offset..=entry.offset).start());
+        let source = if entry.ids == Ids::Retaken { entry.source.clone() } else { rows_of(&entry.source) };
+        let first = *row_ids(entry.offset..=entry.offset).start();
         for call in &entry.contents.calls {
             batch.add(&source, first + u64::from(call.row.unwrap_or(0)), call.edge, call.fields);
             if batch.batch.updates.len() == BATCH_UPDATES_MAX {
@@ -171,12 +189,12 @@ fn batches(entries: &[Entry], marks: &[SourceChange]) -> Vec<Batch> {
         }
     }
     let mut finished = BTreeMap::<_, Vec<_>>::new();
-    for entry in entries.iter().filter(|entry| entry.contents.flaw.is_none()) {
+    for entry in entries.iter().filter(|entry| entry.contents.flaw.is_none() && entry.ids != Ids::Retaken) {
         match entry.contents.calls[..] {
             [call] if call.row.is_none() => batch.add(&entry.source, entry.offset, call.edge, call.fields),
             _ => batch.add(&entry.source, entry.offset, without_effect(0), None),
         }
-        if entry.is_among_rows || entry.has_rows() {
+        if entry.ids == Ids::AmongRows || entry.has_rows() {
             extend_runs(finished.entry(&entry.source).or_default(), entry.offset);
         }
     }

@@ -17,6 +17,8 @@
 //! | `kafka:NAME:CLUSTER:fed` | It exists if a feed ran while the cluster had an identity that begins so |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 //!
+//! A feed with a condition keeps [more](crate::stretches).
+//!
 //! Once the first partition has its `:lost` or `:read` mark, the cluster lets nothing but a feed use any of these.
 
 use std::collections::BTreeMap;
@@ -455,7 +457,8 @@ impl<'a> Ledger<'a> {
         Ok(())
     }
 
-    async fn list(&self) -> Result<BTreeMap<Source, SourceStatus>, Error> {
+    /// All of the topic's sources.
+    pub async fn list(&self) -> Result<BTreeMap<Source, SourceStatus>, Error> {
         self.list_from(0).await
     }
 
@@ -467,6 +470,17 @@ impl<'a> Ledger<'a> {
     async fn list_under(&self, prefix: Source, position: Position) -> Result<BTreeMap<Source, SourceStatus>, Error> {
         let listed = persist(|| self.client.sources(Some(prefix.clone()), position)).await?;
         Ok(listed.into_iter().map(|status| (status.source.clone(), status)).collect())
+    }
+
+    /// Whether the id of this record's last possible row, or a later one, has been used in a source of rows.
+    pub async fn has_passed_rows(&self, source: &Source, offset: u64) -> Result<bool, Error> {
+        let listed = self.list_under(source.clone(), 0).await?;
+        Ok(listed.get(source).and_then(|it| it.highest) >= Some(*row_ids(offset..=offset).end()))
+    }
+
+    /// Another source of the topic, unless its name would be too long.
+    pub fn named(&self, rest: std::fmt::Arguments<'_>) -> Option<Source> {
+        Source::new(format!("{}:{rest}", self.topic)).ok()
     }
 
     fn source(&self, partition: i32, suffix: &str) -> Source {

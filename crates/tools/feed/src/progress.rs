@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use crate::fingerprint::Fingerprint;
 use crate::group::Place;
 use crate::ledger::{LastRecord, Standing};
+use crate::stretches::Stretches;
 
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
@@ -33,6 +34,8 @@ pub(crate) struct Progress {
     skipped_below: u64,
     /// Whether any of the partition's records has had several rows.
     pub has_rows: bool,
+    /// If the feed has a condition.
+    pub stretches: Option<Stretches>,
 }
 
 impl Progress {
@@ -49,6 +52,7 @@ impl Progress {
             leader_epoch: None,
             skipped_below: 0,
             has_rows: false,
+            stretches: None,
         }
     }
 

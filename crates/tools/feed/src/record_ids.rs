@@ -13,7 +13,7 @@ use tidewater_model::Source;
 use tidewater_model::hash::checksum;
 
 use crate::dead_letters::Origin;
-use crate::inserts::Entry;
+use crate::inserts::{Entry, Ids};
 use crate::ledger::Ledger;
 use crate::probe::Probe;
 use crate::schemas::Schemas;
@@ -66,7 +66,7 @@ impl<'a> RecordIds<'a> {
         let of_letter = if self.letters.is_empty() { None } else { self.letters.get(&likeness()) };
         let source = of_letter.or_else(|| self.of_pointer(partition, offset)).unwrap_or(own).clone();
         let contents = self.feed.mapping.read_by(schemas, record, record.timestamp().to_millis());
-        Entry { source, offset, contents, is_among_rows: false }
+        Entry { source, offset, contents, ids: Ids::Plain }
     }
 
     /// The earlier source that has a pointer to this offset, if any has.
@@ -104,7 +104,10 @@ fn checksum_of(record: &OwnedMessage) -> u64 {
     checksum(0, record.payload().unwrap_or_default())
 }
 
-async fn for_each_letter(feed: &CallFeed, mut visit: impl FnMut(Origin, &OwnedMessage)) -> Result<(), Error> {
+pub(crate) async fn for_each_letter(
+    feed: &CallFeed,
+    mut visit: impl FnMut(Origin, &OwnedMessage),
+) -> Result<(), Error> {
     let probe = Probe::new(&feed.kafka, &feed.dead_letters)?;
     for partition in (0..).take(feed.kafka.existing_partitions(&feed.dead_letters).await?) {
         let mut found = probe.at(partition, Offset::Beginning).await?;

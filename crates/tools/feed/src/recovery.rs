@@ -16,13 +16,14 @@ use tidewater_model::{Imported, Source};
 
 use crate::dates::Dates;
 use crate::dead_letters::Origin;
-use crate::inserts::{CallWriter, Entry};
+use crate::inserts::{CallWriter, Entry, Ids};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::{Ledger, Standing};
-use crate::mapping::{Contents, Flaw};
+use crate::mapping::{Contents, Flaw, LEFT_OUT};
 use crate::prefetch::within_memory;
 use crate::probe::{Found, Probe};
 use crate::scrutiny::Scrutiny;
+use crate::stretches::look_of;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Kafka, Mapping};
 
@@ -39,6 +40,8 @@ pub struct Recovered {
     pub ambiguous: u64,
     /// And these seem to have their time under another name.
     pub undated: u64,
+    /// And these another of their fields.
+    pub renamed: u64,
     /// The cluster gets the calls of these in another way, or was told to skip them.
     pub needless: u64,
     /// Of the calls, these were left out as older than the window.
@@ -56,6 +59,7 @@ impl Recovered {
         self.unreadable += 1;
         self.ambiguous += u64::from(flaw.is_ambiguous());
         self.undated += u64::from(flaw.is_unread_time());
+        self.renamed += u64::from(flaw.is_moved_field());
     }
 }
 
@@ -242,7 +246,7 @@ impl<'a> Recovery<'a> {
         }
         let (mut entries, doubts): (Vec<_>, Vec<_>) = tried.into_iter().unzip();
         if !entries.is_empty() {
-            self.scrutiny.admit(entries.iter().map(|it| &it.contents), &BTreeMap::new()).await?;
+            self.scrutiny.admit(&mut entries, &BTreeMap::new()).await?;
         }
         match self.only {
             Some(feed) => self.dates.await_window(feed, &entries).await?,
@@ -310,26 +314,36 @@ impl<'a> Recovery<'a> {
         let readings = if let Some((topic, last)) = &origin.points_to {
             self.follow(origin, topic, *last).await?
         } else {
-            vec![(origin.offset, self.mapping.read_as_of(letter, origin.timestamp_ms).await?)]
+            let topic = origin.topic.as_ref().unwrap_or(&origin.name);
+            vec![(origin.offset, self.mapping.read_letter(topic, letter, origin.timestamp_ms).await?)]
         };
         let heir = self.only.filter(|feed| feed.source != origin.name).map(|feed| ledger.of_source(&feed.source));
         let heir = heir.transpose()?.map(|ledger| ledger.calls(origin.partition));
         let mut tried = Vec::new();
         for (offset, mut contents) in readings {
-            // A letter's id is used up by what a feed leaves out. But another run of --recover may be meant for that.
+            // A feed uses up the id of a letter that it leaves out and that names nobody. Another --recover may be for that.
             if self.only.is_none() && contents.left_out > 0 {
-                contents.flaw.get_or_insert(Flaw::Unreadable("one that --where and --each keep"));
+                contents.flaw.get_or_insert(LEFT_OUT);
             }
             if contents.calls.is_empty() && contents.flaw.is_some() {
                 contents.flaw.iter().for_each(|flaw| self.recovered.count_flaw(flaw));
                 continue;
             }
+            if let Some(source) = origin.id_source.clone().filter(|source| look_of(source).is_some()) {
+                // After a restore the record is yet to be taken, and perhaps under its own id.
+                if is_own && ledger.has_passed_rows(&source, offset).await? {
+                    tried.push((Entry { source, offset, contents, ids: Ids::Retaken }, false));
+                } else {
+                    self.recovered.needless += 1;
+                }
+                continue;
+            }
             let partition = self.partition(origin, ledger).await?;
             if partition.needs(offset, is_own) && heir.iter().all(|it| partition.is_left_to(it, offset)) {
                 let forerunner = partition.forerunner(origin, offset);
-                let is_among_rows = forerunner.is_none() && partition.standing.has_rows;
+                let ids = Ids::of_source(forerunner.is_none() && partition.standing.has_rows);
                 let source = forerunner.cloned().unwrap_or_else(|| ledger.calls(origin.partition));
-                tried.push((Entry { source, offset, contents, is_among_rows }, offset < partition.lost_below));
+                tried.push((Entry { source, offset, contents, ids }, offset < partition.lost_below));
             } else {
                 self.recovered.needless += 1;
             }
@@ -355,7 +369,7 @@ impl<'a> Recovery<'a> {
                 && let offset = record.offset().cast_unsigned()
                 && offset <= last
             {
-                calls.push((offset, self.mapping.read(record).await?));
+                calls.push((offset, self.mapping.read_letter(topic, record, record.timestamp().to_millis()).await?));
                 found = if offset < last { probe.next().await? } else { Found::Nothing };
             }
             if calls.is_empty() {

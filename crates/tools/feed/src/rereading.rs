@@ -24,7 +24,7 @@ pub(crate) async fn first_calls(
     let mut found = probe.at(partition, Offset::Offset(next.cast_signed())).await?;
     while let Some(record) = probe.readable(partition, found).await? {
         next = record.offset().cast_unsigned() + 1;
-        let entry = ids.entry(&record, source, &mapping.schemas_of([&record].into_iter()).await?);
+        let entry = ids.entry(&record, source, &mapping.schemas_of(record.topic(), [&record].into_iter()).await?);
         if offsets.contains(&entry.offset) && (!entry.contents.calls.is_empty() || entry.contents.flaw.is_none()) {
             calls += entry.contents.calls.len().max(1);
             entries.push(entry);

@@ -68,6 +68,11 @@ impl<'a> Sampler<'a> {
         self.read(partition, first..kept.end.min(first + self.length), visit).await
     }
 
+    /// As many records before this offset as from it on.
+    pub async fn glance_around(&self, partition: i32, offset: u64, visit: impl FnMut(Sampled)) -> Result<(), Error> {
+        self.glance(partition, Some(offset.saturating_sub(self.length / 2)), visit).await
+    }
+
     async fn read(&self, partition: i32, offsets: Range<u64>, mut visit: impl FnMut(Sampled)) -> Result<(), Error> {
         if offsets.is_empty() {
             return Ok(());
@@ -77,7 +82,9 @@ impl<'a> Sampler<'a> {
             && let offset = record.offset().cast_unsigned()
             && offset < offsets.end
         {
-            visit(Sampled { partition, offset, contents: self.mapping.read(&record).await? });
+            let home = self.probe.take_origin().and_then(|letter| letter.topic);
+            let contents = self.mapping.read(home.as_deref().unwrap_or(record.topic()), &record).await?;
+            visit(Sampled { partition, offset, contents });
             found = self.probe.next().await?;
         }
         Ok(())

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tidewater_records::{TopicSurvey, Verdict};
 use tokio::time::{Instant, sleep};
 
+use crate::inserts::Entry;
 use crate::kafka::RETRY_PAUSE;
-use crate::mapping::Contents;
 use crate::sample::Sampler;
 use crate::{Error, Kafka, Mapping, Reminder};
 
@@ -26,25 +26,26 @@ pub(crate) struct Scrutiny<'a> {
     is_live: bool,
     survey: RefCell<TopicSurvey>,
     odd_since: Cell<Option<Instant>>,
+    has_looked_back: Cell<bool>,
 }
 
 impl<'a> Scrutiny<'a> {
     pub fn new(kafka: &'a Kafka, topic: &'a str, mapping: &'a Mapping, is_live: bool) -> Self {
         let survey = TopicSurvey::new(&mapping.decoder).into();
-        Self { kafka, topic, mapping, is_live, survey, odd_since: Cell::new(None) }
+        Self { kafka, topic, mapping, is_live, survey, odd_since: Cell::new(None), has_looked_back: Cell::new(false) }
     }
 
     /// Returns once these records' calls may apply. They begin at `places` in the topic, unless they are letters.
-    pub async fn admit(
-        &self,
-        records: impl Iterator<Item = &Contents>,
-        places: &BTreeMap<i32, u64>,
-    ) -> Result<(), Error> {
+    /// One that seems to have a field under another name, among others that do not, is made a bad record.
+    pub async fn admit(&self, entries: &mut [Entry], places: &BTreeMap<i32, u64>) -> Result<(), Error> {
         // Only the topic's own records wait for a call to follow them. Letters have no places.
         let mut is_all_left_out = !places.is_empty();
-        for record in records {
+        for Entry { contents: record, .. } in &*entries {
             self.survey.borrow_mut().add(record);
             is_all_left_out &= record.calls.is_empty();
+        }
+        if self.survey.borrow().lacks_a_past() && !places.is_empty() && !self.has_looked_back.replace(true) {
+            self.look_back(places).await?;
         }
         let selection_doubt = || self.survey.borrow().doubt_of_selection().filter(|_| is_all_left_out);
         let mut reminder = Reminder::default();
@@ -59,6 +60,18 @@ impl<'a> Scrutiny<'a> {
                 break;
             }
         }
+        entries.iter_mut().for_each(|entry| self.survey.borrow().refuse_if_moved(&mut entry.contents));
+        Ok(())
+    }
+
+    /// A feed that has stopped at a renamed field, and is started again, has none of the records from before the change.
+    async fn look_back(&self, places: &BTreeMap<i32, u64>) -> Result<(), Error> {
+        let sampler = Sampler::new(self.kafka, self.topic, self.mapping).await?;
+        let mut others = TopicSurvey::new(&self.mapping.decoder);
+        for (&partition, &offset) in places {
+            sampler.glance_around(partition, offset, |record| others.add(&record.contents)).await?;
+        }
+        self.survey.borrow_mut().consult(&others);
         Ok(())
     }
 

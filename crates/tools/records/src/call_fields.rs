@@ -89,6 +89,13 @@ impl FieldMapping {
         Ok(given.resolve())
     }
 
+    /// The one that decides, among the names of a kind.
+    pub(crate) fn name_of_kind<'a>(&self, mut names: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
+        let kind = |name: &&str| self.kind(name.as_bytes());
+        let of_text = names.clone().find(|name| kind(name) == Some(CallKind::Sms));
+        of_text.or_else(|| names.find(|name| kind(name).is_some()))
+    }
+
     fn kind(&self, text: &[u8]) -> Option<CallKind> {
         if self.sms_values.is_empty() {
             return CallKind::named(text);

@@ -9,6 +9,8 @@ use std::collections::BinaryHeap;
 
 use tidewater_model::hash::{Map, checksum};
 
+use crate::Contents;
+use crate::members::{Member, Presence};
 use crate::survey::HOURS_LONG;
 
 /// Most calls last for fewer seconds than this, and for more milliseconds.
@@ -100,94 +102,162 @@ impl UnitWatch {
     }
 }
 
-/// Looks out for records that lack a field, and have a member which no record with that field has had.
+/// Looks out for records that have no value for a field, and have one in a member that may have taken its place.
+///
+/// A missed call has no duration either, and may have members of its own. But its schema is that of the other calls, or
+/// those members are named after a failure.
 #[derive(Default)]
 pub(crate) struct NameWatch {
-    /// The [names](member_names) in the records that have the field.
-    known: Map<u64, ()>,
+    /// Which field of the mapping, and which of a call, if it is one.
+    index: usize,
+    of_call: Option<usize>,
+    /// The members of the records that have the field, and their [schemas](schema_name).
+    known: Map<u64, Known>,
     /// The sum of the last such record's.
     last_shape: u64,
     streak: Streak,
-    /// How many records came before the first with the field, and the names that all of them have.
-    early: (u64, Vec<u64>),
-    /// Whether those had another name for it.
+    /// How many records in a row have rightly lacked the field. If it is seldom filled, a streak says little.
+    lull: usize,
+    early: Early,
+    /// Whether the early records had another name for it.
     was_renamed: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Known {
+    /// Whether the first records with the field lacked it.
+    is_late: bool,
+    /// Whether it has had a value beside the field's, and another one.
+    is_other: bool,
+}
+
+/// The records before the first with the field.
+#[derive(Clone, Default)]
+struct Early {
+    count: u64,
+    /// The names of the members that all of them fill, and the last one's schema.
+    common: Vec<u64>,
+    schema: Option<u32>,
+    /// How many [seem to have it](NameWatch::has_stand_in) under another name.
+    stand_ins: u64,
+}
+
 impl NameWatch {
-    pub(crate) fn add(&mut self, has_field: bool, names: &[u64], sent: i64) {
-        if has_field {
-            let (is_first, shape) = (self.known.is_empty(), names.iter().fold(0, |sum, it| it.wrapping_add(sum)));
+    pub(crate) fn new(index: usize, of_call: Option<usize>) -> Self {
+        Self { index, of_call, ..Self::default() }
+    }
+
+    pub(crate) fn of_call(&self) -> Option<usize> {
+        self.of_call
+    }
+
+    pub(crate) fn add(&mut self, record: &Contents) {
+        let presence = record.presences[self.index];
+        // Without a schema, a null is how a producer that knows the field says that this call has none.
+        let may_be_other_shape = presence == Presence::Absent || record.schema.is_some();
+        let filled = record.members.iter().filter(|it| it.value.is_some() && !it.is_of_failure);
+        if let Presence::Filled(value) = presence {
+            let members = record.members.iter().map(|it| (it.name, it.value.is_some_and(|other| other != value)));
+            let members = members.chain(record.schema.map(|id| (schema_name(id), true)));
+            let shape =
+                members.clone().fold(0, |sum, (name, is_other)| (name >> u32::from(is_other)).wrapping_add(sum));
+            let is_first = self.known.is_empty();
             if std::mem::replace(&mut self.last_shape, shape) != shape {
-                self.learn(names.iter().copied());
+                members.for_each(|(name, is_other)| self.learn(name, Known { is_late: !is_first, is_other }));
             }
             self.was_renamed |= is_first && self.had_other_name();
-            self.streak.add_ordinary(sent);
+            self.streak.add_ordinary(record.sent);
+            self.streak.longest = self.streak.longest.max(std::mem::take(&mut self.lull));
         } else if self.known.is_empty() {
-            let (count, common) = &mut self.early;
-            match *count {
-                0 => *common = names.into(),
-                _ if common == names => {}
-                _ => common.retain(|name| names.contains(name)),
+            self.early.stand_ins += u64::from(self.has_stand_in(record));
+            if may_be_other_shape {
+                let Early { count, common, schema, .. } = &mut self.early;
+                let names = filled.map(|it| it.name);
+                match *count {
+                    0 => common.extend(names),
+                    _ if names.clone().eq(common.iter().copied()) => {}
+                    _ => common.retain(|name| record.members.iter().any(|it| it.name == *name)),
+                }
+                (*count, *schema) = (*count + 1, record.schema);
             }
-            *count += 1;
-        } else if self.has_stranger(names) {
-            self.streak.add_odd(sent);
+        } else {
+            let is_new_shape = may_be_other_shape && !self.knows(record.schema);
+            let may_replace = |member: &Member| match self.known.get(&member.name) {
+                None => is_new_shape,
+                Some(known) => known.is_late && member.is_telling && (!known.is_other || self.is_like(member)),
+            };
+            if self.has_stand_in(record) || filled.into_iter().any(may_replace) {
+                self.streak.add_odd(record.sent);
+            } else if presence == Presence::Vacant {
+                self.lull += 1;
+            }
         }
+    }
+
+    /// Whether a record has no value for the field, and has one under a name that the field could have, and that is not
+    /// known to mean something else. That tells even if ordinary records follow.
+    pub(crate) fn has_stand_in(&self, record: &Contents) -> bool {
+        let stands_in = |member: &Member| {
+            member.is_telling && self.is_like(member) && self.known.get(&member.name).is_none_or(|it| !it.is_other)
+        };
+        !matches!(record.presences[self.index], Presence::Filled(_)) && record.members.iter().any(stands_in)
+    }
+
+    /// Whether it has seen records of a call's field, and none with a value, so that it has nothing to hold them against.
+    pub(crate) fn lacks_a_past(&self) -> bool {
+        self.of_call.is_some() && self.known.is_empty() && self.early.count + self.early.stand_ins > 0
     }
 
     /// How many records are in doubt.
     pub(crate) fn suspects(&self) -> u64 {
-        if self.was_renamed { self.early.0 } else { self.streak.surprise() }
+        match self.was_renamed {
+            true => self.early.count,
+            false if self.known.is_empty() => self.early.stand_ins,
+            false => self.streak.surprise(),
+        }
     }
 
     pub(crate) fn consult(&mut self, other: &Self) {
-        if !self.known.is_empty() {
+        let is_first = self.known.is_empty();
+        // A stranger stays one, unless it proves to be something else.
+        for (&name, &known) in other.known.iter().filter(|(_, known)| is_first || known.is_other) {
+            self.learn(name, known);
+        }
+        if !is_first {
             return self.streak.consult(&other.streak);
         }
-        if self.early.0 > 0 && other.early.0 > self.early.0 {
+        let stand_ins = self.early.stand_ins;
+        if self.early.count > 0 && other.early.count > self.early.count {
             self.early.clone_from(&other.early);
         }
-        self.learn(other.known.keys().copied());
+        self.early.stand_ins = if stand_ins > 0 { stand_ins.max(other.early.stand_ins) } else { 0 };
         self.streak.clone_from(&other.streak);
         // If such records also come among those with the field, they are merely of another kind.
         let are_mixed = other.streak.longest > 0 || !other.streak.odd.is_empty();
         self.was_renamed = !self.known.is_empty() && !are_mixed && self.had_other_name();
     }
 
-    fn learn(&mut self, names: impl Iterator<Item = u64>) {
-        let room = NAMES_MAX.saturating_sub(self.known.len());
-        self.known.extend(names.take(room).map(|name| (name, ())));
+    fn learn(&mut self, name: u64, seen: Known) {
+        if self.known.len() < NAMES_MAX {
+            self.known.entry(name).or_insert(seen).is_other |= seen.is_other;
+        }
     }
 
-    fn has_stranger(&self, names: &[u64]) -> bool {
-        names.iter().any(|name| !self.known.contains_key(name))
+    fn is_like(&self, member: &Member) -> bool {
+        self.of_call.is_some_and(|field| member.is_like[field])
+    }
+
+    fn knows(&self, schema: Option<u32>) -> bool {
+        schema.is_some_and(|id| self.known.contains_key(&schema_name(id)))
     }
 
     fn had_other_name(&self) -> bool {
-        self.early.0 >= ENOUGH_CALLS && self.has_stranger(&self.early.1)
+        let Early { count, common, schema, .. } = &self.early;
+        *count >= ENOUGH_CALLS && !self.knows(*schema) && common.iter().any(|name| !self.known.contains_key(name))
     }
 }
 
-/// A hash of the name of each of a row's first members, at any depth, with that depth.
-pub(crate) fn member_names(json: &[u8]) -> Vec<u64> {
-    const MEMBERS_MAX: usize = 256;
-    let (mut names, mut depth, mut text, mut at) = (Vec::with_capacity(16), 0_u64, &json[..0], 0);
-    while let Some(&byte) = json.get(at).filter(|_| names.len() < MEMBERS_MAX) {
-        at += 1;
-        match byte {
-            b'{' => depth += 1,
-            b'}' => depth = depth.saturating_sub(1),
-            b':' => names.push(checksum(depth, text)),
-            b'"' => {
-                let start = at;
-                while let Some(&byte) = json.get(at).filter(|&&byte| byte != b'"') {
-                    at += if byte == b'\\' { 2 } else { 1 };
-                }
-                (text, at) = (json.get(start..at).unwrap_or_default(), at + 1);
-            }
-            _ => {}
-        }
-    }
-    names
+/// No member has the depth 0.
+fn schema_name(id: u32) -> u64 {
+    checksum(0, &id.to_be_bytes())
 }

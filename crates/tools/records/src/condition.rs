@@ -1,20 +1,26 @@
-//! Which rows of a topic are calls: a condition in SQL on their fields, as those are written.
+//! Which rows of a topic are calls: a condition in SQL on their fields.
 //!
-//! A row that is left out is gone for good. So where the answer rests on a member that the row lacks, or on a value of
-//! the wrong kind, there is no answer but a [`Flaw`].
+//! Where the answer rests on a member that the row lacks, or on a value of the wrong kind, there is no answer but a
+//! [`Flaw`]. A cluster keeps a feed's conditions, by which it is later told what was left out. So a change in which rows
+//! meet one would apply calls twice, or never.
+
+mod moment;
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::str::FromStr;
 
+use jiff::SignedDuration;
+use jiff::tz::TimeZone;
 use regex::{Regex, RegexBuilder};
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator, Value};
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
-use crate::Flaw;
+use self::moment::{Moment, has_year_last};
 use crate::call_fields::boolean;
+use crate::{Flaw, Zone, marked};
 
 const BYTES_MAX: usize = 65_536;
 const ABSENT: &str =
@@ -23,6 +29,7 @@ const ABSENT: &str =
 /// A condition, such as `type = 'MOC' AND secs > 0`.
 #[derive(Clone, Debug)]
 pub struct Condition {
+    sql: String,
     test: Test,
     fields: Vec<String>,
 }
@@ -43,13 +50,15 @@ enum Test {
     Any(Vec<Self>),
     Not(Box<Self>),
     IsNull(usize),
+    Equals(usize, Literal),
     Compare(usize, fn(Ordering) -> bool, Literal),
     Like(usize, Regex),
 }
 
 #[derive(Clone, Debug)]
 enum Literal {
-    Text(String),
+    /// With the time or the length that it spells, if any.
+    Text(String, Option<Moment>),
     Number(Number),
     Boolean(bool),
 }
@@ -85,7 +94,7 @@ impl FromStr for Condition {
         });
         let mut planner = Planner::default();
         let test = planner.test(&tree.map_err(|error| error.to_string())?)?;
-        Ok(Self { test, fields: planner.fields })
+        Ok(Self { sql: sql.into(), test, fields: planner.fields })
     }
 }
 
@@ -94,10 +103,14 @@ impl Condition {
         &self.fields
     }
 
-    /// Whether it is true of a row with these cells, one for each of its fields.
-    pub(crate) fn is_met(&self, cells: &[Cell<'_>]) -> Result<bool, Flaw> {
+    pub(crate) fn sql(&self) -> &str {
+        &self.sql
+    }
+
+    /// Whether it is true of a row with these cells, one for each of its fields. Local times are the zone's.
+    pub(crate) fn is_met(&self, cells: &[Cell<'_>], zone: Option<&Zone>) -> Result<bool, Flaw> {
         let flaw = |(field, expected): (usize, _)| Flaw::Invalid { field: self.fields[field].clone(), expected };
-        Ok(self.test.outcome(cells).map_err(flaw)? == Some(true))
+        Ok(self.test.outcome(cells, zone.map(Zone::rules)).map_err(flaw)? == Some(true))
     }
 }
 
@@ -105,29 +118,33 @@ impl Condition {
 type Outcome = Result<Option<bool>, (usize, &'static str)>;
 
 impl Test {
-    fn outcome(&self, cells: &[Cell<'_>]) -> Outcome {
+    fn outcome(&self, cells: &[Cell<'_>], zone: Option<&TimeZone>) -> Outcome {
         let of_text = |field: usize, test: &dyn Fn(&str) -> Result<Option<bool>, &'static str>| match &cells[field] {
             Cell::Absent => Err((field, ABSENT)),
             Cell::Nested => Err((field, "one value, which --where could compare")),
             Cell::Null => Ok(None),
-            Cell::Text(text) => test(text).map_err(|expected| (field, expected)),
+            // A value with several names passes a test by any of them.
+            Cell::Text(text) => joined(marked::names(text).map(|name| test(name).map_err(|why| (field, why))), true),
         };
         match self {
-            Self::All(tests) => joined(tests, cells, false),
-            Self::Any(tests) => joined(tests, cells, true),
-            Self::Not(test) => Ok(test.outcome(cells)?.map(|is_true| !is_true)),
+            Self::All(tests) => joined(tests.iter().map(|test| test.outcome(cells, zone)), false),
+            Self::Any(tests) => joined(tests.iter().map(|test| test.outcome(cells, zone)), true),
+            Self::Not(test) => Ok(test.outcome(cells, zone)?.map(|is_true| !is_true)),
             Self::IsNull(field) => Ok(Some(matches!(cells[*field], Cell::Absent | Cell::Null))),
-            Self::Compare(field, holds, literal) => of_text(*field, &|text| Ok(literal.order_of(text)?.map(holds))),
+            Self::Equals(field, literal) => of_text(*field, &|text| literal.equals(text, zone)),
+            Self::Compare(field, holds, literal) => {
+                of_text(*field, &|text| Ok(literal.order_of(text, zone)?.map(holds)))
+            }
             Self::Like(field, pattern) => of_text(*field, &|text| Ok(Some(pattern.is_match(text)))),
         }
     }
 }
 
 /// One test whose outcome is `decisive` settles it, whatever is wrong with the others.
-fn joined(tests: &[Test], cells: &[Cell<'_>], decisive: bool) -> Outcome {
+fn joined(outcomes: impl Iterator<Item = Outcome>, decisive: bool) -> Outcome {
     let mut so_far = Ok(Some(!decisive));
-    for test in tests {
-        match test.outcome(cells) {
+    for outcome in outcomes {
+        match outcome {
             Ok(Some(is_true)) if is_true == decisive => return Ok(Some(decisive)),
             Ok(Some(_)) => {}
             doubt => so_far = so_far.and(doubt),
@@ -137,12 +154,30 @@ fn joined(tests: &[Test], cells: &[Cell<'_>], decisive: bool) -> Outcome {
 }
 
 impl Literal {
-    /// How a field's text stands to it. An empty one is no number and no truth value.
-    fn order_of(&self, text: &str) -> Result<Option<Ordering>, &'static str> {
+    /// Any text may happen to look like a time, and is then simply not equal to one that does not.
+    fn equals(&self, text: &str, zone: Option<&TimeZone>) -> Result<Option<bool>, &'static str> {
+        match self {
+            Self::Text(own, moment) if moment.and_then(|_| Moment::of(text)).is_none() => Ok(Some(text == own)),
+            _ => Ok(self.order_of(text, zone)?.map(Ordering::is_eq)),
+        }
+    }
+
+    /// How a field's text stands to it. An empty one is no time, no number and no truth value.
+    fn order_of(&self, text: &str, zone: Option<&TimeZone>) -> Result<Option<Ordering>, &'static str> {
         Ok(match self {
-            Self::Text(own) => Some(text.cmp(own)),
+            Self::Text(own, None) if Moment::of(text).is_none() => Some(text.cmp(own)),
             _ if text.trim().is_empty() => None,
-            Self::Number(own) => Number::of(text.trim()).ok_or("a number, with which --where compares it")?.order(*own),
+            Self::Text(own, moment) => {
+                let moment = moment.or_else(|| own.parse::<SignedDuration>().ok().map(Moment::Length));
+                Some(Moment::order(Moment::of(text), moment, zone)?)
+            }
+            Self::Number(own) => {
+                let seconds = || match Moment::of(text)? {
+                    Moment::Length(length) => Some(Number { whole: None, rounded: length.as_secs_f64() }),
+                    Moment::Dated(..) | Moment::Clock(_) => None,
+                };
+                Number::of(text.trim()).or_else(seconds).ok_or("a number, with which --where compares it")?.order(*own)
+            }
             Self::Boolean(own) => {
                 Some(boolean(text.trim().as_bytes()).ok_or("true or false, as --where needs")?.cmp(own))
             }
@@ -178,7 +213,7 @@ impl Planner {
                 unless(*negated, Test::Like(self.field(expr)?, like(pattern)?))
             }
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) => {
-                Test::Compare(self.field(tree)?, Ordering::is_eq, Literal::Boolean(true))
+                Test::Equals(self.field(tree)?, Literal::Boolean(true))
             }
             _ => return Err(unsupported(tree)),
         })
@@ -199,8 +234,7 @@ impl Planner {
     fn comparison(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr) -> Result<Test, String> {
         use BinaryOperator as Operator;
         let [holds, holds_reversed]: [fn(Ordering) -> bool; 2] = match operator {
-            Operator::Eq => [Ordering::is_eq; 2],
-            Operator::NotEq => [Ordering::is_ne; 2],
+            Operator::Eq | Operator::NotEq => [Ordering::is_eq; 2],
             Operator::Lt => [Ordering::is_lt, Ordering::is_gt],
             Operator::LtEq => [Ordering::is_le, Ordering::is_ge],
             Operator::Gt => [Ordering::is_gt, Ordering::is_lt],
@@ -212,14 +246,19 @@ impl Planner {
             (Some(literal), None) => (right, holds_reversed, literal),
             (None, None) => return Err(unsupported(&format!("{left} {operator} {right}"))),
         };
-        // As text 10 is less than '5', and as a number 2341012 is not between '23410' and '23411'.
-        if let Literal::Text(text) = &literal
-            && !matches!(operator, Operator::Eq | Operator::NotEq)
-            && Number::of(text).is_some()
-        {
-            return Err(format!("'{text}' may be meant as a number or as text. Leave its quotes out, or use LIKE"));
+        let field = self.field(field)?;
+        match (operator, literal) {
+            (Operator::Eq, literal) => Ok(Test::Equals(field, literal)),
+            (Operator::NotEq, literal) => Ok(Test::Not(Box::new(Test::Equals(field, literal)))),
+            // As text 10 is less than '5', and as a number 2341012 is not between '23410' and '23411'.
+            (_, Literal::Text(text, _)) if Number::of(&text).is_some() => {
+                Err(format!("'{text}' may be meant as a number or as text. Leave its quotes out, or use LIKE"))
+            }
+            (_, Literal::Text(text, None)) if has_year_last(&text) => {
+                Err(format!("'{text}' has no order as text. A time is written like '2026-05-14T08:15:20Z'"))
+            }
+            (_, literal) => Ok(Test::Compare(field, holds, literal)),
         }
-        Ok(Test::Compare(self.field(field)?, holds, literal))
     }
 
     fn field(&mut self, tree: &Expr) -> Result<usize, String> {
@@ -238,7 +277,7 @@ impl Planner {
 fn literal(tree: &Expr) -> Option<Literal> {
     match tree {
         Expr::Value(value) => match &value.value {
-            Value::SingleQuotedString(text) => Some(Literal::Text(text.clone())),
+            Value::SingleQuotedString(text) => Some(Literal::Text(text.clone(), Moment::of(text))),
             Value::Boolean(is_true) => Some(Literal::Boolean(*is_true)),
             Value::Number(digits, _) => Number::of(digits).map(Literal::Number),
             _ => None,
@@ -251,7 +290,7 @@ fn literal(tree: &Expr) -> Option<Literal> {
 }
 
 fn like(pattern: &Expr) -> Result<Regex, String> {
-    let Some(Literal::Text(pattern)) = literal(pattern) else { return Err(unsupported(pattern)) };
+    let Some(Literal::Text(pattern, _)) = literal(pattern) else { return Err(unsupported(pattern)) };
     let pattern = regex::escape(&pattern).replace('%', ".*").replace('_', ".");
     RegexBuilder::new(&format!("^{pattern}$")).dot_matches_new_line(true).build().map_err(|error| error.to_string())
 }

@@ -1,11 +1,13 @@
 //! From one record of CSV or JSON to a call.
 
 mod selection;
+mod selector;
 mod topic;
 
 use tidewater_model::Time;
 
 use self::selection::Selection;
+pub use self::selector::{Rows, Selector};
 pub use self::topic::{Contents, RECORD_ROWS_MAX, Timestamp, TopicCall};
 use crate::convention::Clue;
 use crate::first_times::{FirstTimes, Spoilt};
@@ -176,7 +178,10 @@ impl Decoder {
     }
 
     fn json_texts(&self, record: &[u8]) -> Result<[Option<String>; FIELDS], Flaw> {
-        let object = Object::parse(record)?;
+        self.texts_of(&Object::parse(record)?)
+    }
+
+    fn texts_of(&self, object: &Object<'_>) -> Result<[Option<String>; FIELDS], Flaw> {
         let mut texts = <[Option<String>; FIELDS]>::default();
         for (text, name) in texts.iter_mut().zip(self.mapping.names()) {
             if let Some(name) = name {

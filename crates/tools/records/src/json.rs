@@ -7,7 +7,7 @@ use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::condition::Cell;
-use crate::{Edition, Flaw};
+use crate::{Edition, Flaw, marked};
 
 /// Every member of an object, with its value still as it was written.
 pub(crate) struct Object<'a>(Vec<(String, &'a RawValue)>);
@@ -19,14 +19,22 @@ impl<'a> Object<'a> {
 
     /// A field as text, which is empty if it is null. Numbers become text too, so that they mean what they would in CSV.
     /// A dot in the name may be part of a member's, or lead into a nested object, but not both. If no member has a name
-    /// with commas, that is a list of names, of which the first that is there counts.
+    /// with commas, that is a list of names, of which the first that has a value counts.
     pub(crate) fn text(&self, name: &str, edition: Edition) -> Result<Option<String>, Flaw> {
         const SCALAR: &str = "one value, but an object or an array (a dot in a field's name leads into an object)";
         let is_recent = edition != Edition::Earlier;
         let found = if is_recent { self.value(name)? } else { self.find(name, |one, other| one == other)? };
         if found.is_none() && edition == Edition::Present && name.contains(',') {
             let names = name.split(',').filter(|name| !name.is_empty());
-            return names.filter_map(|name| self.text(name, edition).transpose()).next().transpose();
+            let mut vacant = None;
+            for name in names {
+                match self.text(name, edition)? {
+                    Some(text) if !is_vacant(&text) => return Ok(Some(text)),
+                    // A default still says more than a null.
+                    text => vacant = vacant.max(text),
+                }
+            }
+            return Ok(vacant);
         }
         let text = |value: &RawValue| match value.get() {
             "null" => Ok(String::new()),
@@ -50,9 +58,8 @@ impl<'a> Object<'a> {
 
     /// A field for a condition. Whatever is within a null is null too.
     pub(crate) fn cell(&self, name: &str) -> Result<Cell<'a>, Flaw> {
-        let is_null = |name: &str| self.value(name).is_ok_and(|it| it.is_some_and(|value| value.get() == "null"));
         Ok(match self.value(name)?.map(RawValue::get) {
-            None if name.match_indices('.').any(|(dot, _)| is_null(&name[..dot])) => Cell::Null,
+            None if self.is_within_null(name) => Cell::Null,
             None => Cell::Absent,
             Some("null") => Cell::Null,
             Some(text) if text.starts_with('"') => {
@@ -61,6 +68,12 @@ impl<'a> Object<'a> {
             Some(text) if text.starts_with(['{', '[']) => Cell::Nested,
             Some(other) => Cell::Text(other.into()),
         })
+    }
+
+    /// Whether an object on the way to this field is null.
+    pub(crate) fn is_within_null(&self, name: &str) -> bool {
+        let is_null = |name: &str| self.value(name).is_ok_and(|it| it.is_some_and(|value| value.get() == "null"));
+        name.match_indices('.').any(|(dot, _)| is_null(&name[..dot]))
     }
 
     fn find(&self, name: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {
@@ -79,6 +92,11 @@ impl<'a> Object<'a> {
     fn member(&self, key: &str, field: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {
         only(self.0.iter().filter(|(name, _)| matches(name, key)).map(|&(_, value)| value), field)
     }
+}
+
+/// Whether a field's text stands for no value that its producer gave.
+pub(crate) fn is_vacant(text: &str) -> bool {
+    text.is_empty() || marked::is_unsent(text)
 }
 
 /// Whether a member's name is the one that is wanted.

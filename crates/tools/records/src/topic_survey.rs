@@ -15,6 +15,8 @@ const STRETCH_CALLS: u64 = 1_000;
 const UNLIKELY_CALLS: u64 = 3;
 /// Fewer records in a row that are all left out raise no doubt, since a quiet topic may have only heartbeats.
 const LEFT_OUT_MIN: u64 = 1_000;
+const MOVED: &str = "given, and another member looks like it (give its option both names, as in `secs,length`, or end \
+                     it with a comma if such records rightly lack it)";
 const FIRST_FIELD: usize = FIELDS - FieldMapping::COUNT;
 /// Whether each field matters to a text, whose duration and answer are the same whatever its record says.
 const MATTERS_TO_A_TEXT: [bool; FieldMapping::COUNT] = [false, true, false, true, true];
@@ -35,6 +37,13 @@ pub enum Verdict {
     Unproven { why: String, is_final: bool },
     /// A file of them would be refused, whatever else came.
     Wrong(String),
+}
+
+impl Flaw {
+    /// Whether a record [seems to have a field under another name](TopicSurvey::refuse_if_moved).
+    pub fn is_moved_field(&self) -> bool {
+        matches!(self, Self::Invalid { expected, .. } if *expected == MOVED)
+    }
 }
 
 /// The signs of a topic's records.
@@ -59,8 +68,8 @@ pub struct TopicSurvey {
     has_longest_duration: bool,
     wrong: Option<String>,
     unit: UnitWatch,
-    /// For each field that a record may lack, its index and its name.
-    names: Vec<(usize, String, NameWatch)>,
+    /// For each field that a record may lack, its name.
+    names: Vec<(String, NameWatch)>,
 }
 
 impl TopicSurvey {
@@ -69,7 +78,7 @@ impl TopicSurvey {
         let names = decoder.mapping().names();
         let watch = |index: usize| {
             let name = names[index].filter(|name| !name.ends_with(','))?;
-            Some((index, name.into(), NameWatch::default()))
+            Some((name.into(), NameWatch::new(index, index.checked_sub(FIRST_FIELD))))
         };
         Self {
             fields: decoder.mapping().fields.clone(),
@@ -112,8 +121,9 @@ impl TopicSurvey {
             self.calls += 1;
             self.unit.add(call.fields.map_or(0, |fields| fields.duration), record.sent);
             let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
-            for ((count, lacks), matters) in self.lacking.iter_mut().zip(call.signs.lacks).zip(MATTERS_TO_A_TEXT) {
-                *count = count.filter(|_| lacks).map(|count| count + u64::from(matters || !is_text));
+            for (field, count) in self.lacking.iter_mut().enumerate() {
+                let is_needed = (MATTERS_TO_A_TEXT[field] || !is_text) && !call.is_within_null[field];
+                *count = count.filter(|_| call.signs.lacks[field]).map(|count| count + u64::from(is_needed));
             }
             self.stretches.iter_mut().for_each(|it| it.add(Signs { lacks: Default::default(), ..call.signs }));
             match call.fields.map_or(0, |fields| fields.duration) {
@@ -133,12 +143,21 @@ impl TopicSurvey {
     }
 
     fn watch_names(&mut self, record: &Contents) {
-        let Some(call) = record.calls.first().filter(|_| !record.names.is_empty()) else { return };
-        let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
-        for (index, _, watch) in &mut self.names {
-            if !is_text || index.checked_sub(FIRST_FIELD).is_none_or(|field| MATTERS_TO_A_TEXT[field]) {
-                watch.add(call.members[*index], &record.names, record.sent);
-            }
+        for (_, watch) in self.names.iter_mut().filter(|(_, watch)| concerns(watch, record)) {
+            watch.add(record);
+        }
+    }
+
+    /// Whether only the topic's other records can show that these have a field under another name.
+    pub fn lacks_a_past(&self) -> bool {
+        self.names.iter().any(|(_, watch)| watch.lacks_a_past())
+    }
+
+    /// Makes a record a bad one if it seems to have a field under another name. It can then be applied once that is given.
+    pub fn refuse_if_moved(&self, record: &mut Contents) {
+        if let Some((name, _)) = self.names.iter().find(|(_, it)| concerns(it, record) && it.has_stand_in(record)) {
+            record.calls.clear();
+            record.flaw = Some(Flaw::Invalid { field: name.clone(), expected: MOVED });
         }
     }
 
@@ -148,7 +167,7 @@ impl TopicSurvey {
         self.first_flaw = self.first_flaw.take().or_else(|| other.first_flaw.clone());
         self.unselected.consult(&other.unselected);
         self.unit.consult(&other.unit);
-        self.names.iter_mut().zip(&other.names).for_each(|(own, theirs)| own.2.consult(&theirs.2));
+        self.names.iter_mut().zip(&other.names).for_each(|(own, theirs)| own.1.consult(&theirs.1));
         for (own, theirs) in self.lacking.iter_mut().zip(other.lacking) {
             *own = own.zip(theirs).map(|(own, theirs)| own.max(theirs));
         }
@@ -178,7 +197,7 @@ impl TopicSurvey {
                 is_final: *count >= ENOUGH_CALLS,
             };
         }
-        // What is left out is gone for good, and a misspelt value would leave out everything. But calls may be rare.
+        // A misspelt value would leave out everything, and the feed would look well. But calls may be rare.
         if self.left_out > 0 && !self.has_dated_call {
             let why = match &self.first_flaw {
                 None => "no record so far has a call that --where and --each would keep".into(),
@@ -219,10 +238,10 @@ impl TopicSurvey {
     }
 
     fn verdict_on_names(&self) -> Option<Verdict> {
-        let suspects = self.names.iter().map(|(_, name, watch)| (watch.suspects(), name));
+        let suspects = self.names.iter().map(|(name, watch)| (watch.suspects(), name));
         let (count, name) = suspects.max().filter(|&(count, _)| count > 0)?;
         let why = format!(
-            "{count} records in a row lack `{name}`, and have a member that none with it has had, so it may have been \
+            "{count} records in a row lack `{name}`, and have another member in its place, so it may have been \
              renamed. Give its option both names, as `{name},OTHER`, or `{name},` if they rightly lack it"
         );
         Some(if count < ENOUGH_CALLS { Verdict::Unlikely(why) } else { Verdict::Unproven { why, is_final: true } })
@@ -253,4 +272,12 @@ impl TopicSurvey {
     fn why_wrong(&self) -> Option<String> {
         self.wrong.clone().or_else(|| self.stretches[0].check(&self.fields).err().map(|error| error.to_string()))
     }
+}
+
+/// Whether a record's first call is JSON, and of a kind that the watched field matters to.
+fn concerns(watch: &NameWatch, record: &Contents) -> bool {
+    record.calls.first().filter(|_| !record.members.is_empty()).is_some_and(|call| {
+        let is_text = call.fields.is_some_and(|fields| fields.kind == CallKind::Sms);
+        !is_text || watch.of_call().is_none_or(|field| MATTERS_TO_A_TEXT[field])
+    })
 }

@@ -26,6 +26,16 @@ impl Zone {
         TimeZone::get(name).map(Self).map_err(|_| unknown)
     }
 
+    /// What [`Self::named`] or [`Self::at_offset`] makes the same zone of.
+    pub(crate) fn name(&self) -> String {
+        let offset = || FixedOffset::east_opt(self.0.to_fixed_offset().ok()?.seconds()).map(|it| it.to_string());
+        offset().or_else(|| self.0.iana_name().map(String::from)).unwrap_or_default()
+    }
+
+    pub(crate) fn rules(&self) -> &TimeZone {
+        &self.0
+    }
+
     /// Whether its clocks have shown UTC ever since 1970.
     pub(crate) fn is_utc(&self) -> bool {
         let epoch = Timestamp::UNIX_EPOCH;

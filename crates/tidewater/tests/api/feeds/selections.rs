@@ -10,10 +10,13 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_finds_the_calls_in_a_topic_or_stops() {
     let kafka = Kafka::start();
-    in_parallel(0..4, async |scene| match scene {
+    in_parallel(0..7, async |scene| match scene {
         0 => avro_stops_a_feed_until_it_is_given_the_registry(&kafka).await,
         1 => what_a_condition_leaves_out_leaves_no_gap(&kafka).await,
         2 => letters_after_calls_stop_a_feed_only_if_no_call_follows(&kafka).await,
+        3 => a_corrected_condition_takes_what_was_left_out(&kafka).await,
+        4 => letters_and_a_corrected_condition_take_each_row_once(&kafka).await,
+        5 => a_field_that_has_moved_is_never_dropped(&kafka).await,
         _ => recovering_by_one_condition_leaves_the_other_rows_open(&kafka).await,
     });
 }
@@ -31,7 +34,8 @@ fn registry() -> String {
         for mut stream in listener.incoming().flatten() {
             let head =
                 Vec::from_iter(BufReader::new(&stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
-            let schema = &schemas[usize::from(head.iter().any(|it| it.starts_with("GET /schemas/ids/2 ")))];
+            let schema =
+                &schemas[usize::from(head.iter().any(|it| it.starts_with("GET /schemas/ids/2?subject=framed-value ")))];
             drop(write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{schema}"));
         }
     });
@@ -102,6 +106,97 @@ async fn what_a_condition_leaves_out_leaves_no_gap(kafka: &Kafka) {
     assert!(closed_below(&cluster, "kafka:typed:0").await < Some(3 + 3 * 198 + 1_000));
     kafka.send_to("typed", 0, [typed(201, "MOC")]).await;
     assert_each_once(&cluster, 201).await;
+}
+
+/// Each caller has one row, whose kind goes by its number.
+async fn a_corrected_condition_takes_what_was_left_out(kafka: &Kafka) {
+    const KINDS: [&str; 5] = ["A", "B", "C", "D", "never"];
+    kafka.create("mixed", 2).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let row = |src: u64| typed(src, KINDS[src as usize % KINDS.len()]);
+    let (mut sent, mut expected) = ([0; 2], std::collections::BTreeSet::new());
+    // The kinds that each run selects. The fourth has no condition, and so takes only what is new.
+    for (run, kinds) in (0..).zip([&[0][..], &[0, 1], &[2], &[], &[1, 0], &[3, 2, 1]]) {
+        let callers = run * 3_000 + 1..(run + 1) * 3_000 + 1;
+        kafka.send_to("mixed", 0, callers.clone().take(2_100).map(row)).await;
+        let threes = callers.clone().skip(2_100).step_by(3).map(|src| [src, src + 1, src + 2].map(row).join("\n"));
+        kafka.send_to("mixed", 1, threes).await;
+        sent = [sent[0] + 2_100, sent[1] + 300];
+        let list = Vec::from_iter(kinds.iter().map(|&kind| format!("'{}'", KINDS[kind]))).join(",");
+        let condition = if kinds.is_empty() { String::new() } else { format!(r#" --where "type"IN({list})"#) };
+        expected.extend((1..callers.end).filter(|&src| kinds.contains(&(src as usize % KINDS.len()))));
+        expected.extend(callers.filter(|_| kinds.is_empty()));
+        let feed = |life| kafka.feed(&cluster, &format!("calls --topic mixed --group mixed-{run}-{life}{condition}"));
+        let is_new = !matches!(run, 0 | 3);
+        if is_new {
+            let killed = feed(0);
+            wait_for("a second look", || killed.output().contains("is read again").then_some(()));
+        }
+        let _feed = feed(1);
+        assert_each_once(&cluster, expected.len() as u64).await;
+        for (partition, sent) in sent.into_iter().enumerate() {
+            let mark = format!("kafka:mixed:{partition}:read");
+            eventually("all to be read", async || closed_below(&cluster, &mark).await == Some(sent)).await;
+        }
+    }
+    assert!(edges(&cluster).await.iter().map(|edge| (edge[0], edge[2])).eq(expected.into_iter().map(|src| (src, 1))));
+    let gaps = gaps(&cluster).await;
+    assert!(gaps < 10, "only the stretches that a look has passed over are gaps, and there are {gaps}");
+}
+
+async fn letters_and_a_corrected_condition_take_each_row_once(kafka: &Kafka) {
+    kafka.create("both", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let other = |src: u64, kind| json!({"type": kind, "from": src, "dst": 0}).to_string();
+    let records = [
+        typed(1, "A"),
+        // A letter from the start, with a row that is left out.
+        [other(2, "A"), typed(3, "B")].join("\n"),
+        // One once its kind is selected, with a row that is applied by then, and one that is still left out.
+        [typed(4, "A"), other(5, "B"), typed(6, "B"), typed(7, "C")].join("\n"),
+        other(8, "B"),
+        typed(9, "B"),
+        // A letter, which a later condition leaves out, and the one after that selects.
+        json!({"sort": "C", "src": 10, "dst": 0}).to_string(),
+    ];
+    kafka.send_to("both", 0, records).await;
+    for (run, (options, total)) in [
+        ("type='A'", 2),
+        ("(type='A'OR(type='B'))AND(dst=0)", 5),
+        ("(type='B'OR(type='C'))AND(src<10)", 6),
+        ("type>=''OR(sort='C') --src src,from", 10),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let feed = kafka.feed(&cluster, &format!("calls --topic both --group both-{run} --where {options}"));
+        let is_done =
+            |output: String| output.contains(" other records") && (run == 0 || output.contains("tried on all"));
+        wait_for("the letters and the topic", || is_done(feed.output()).then_some(()));
+        assert_each_once(&cluster, total).await;
+    }
+}
+
+async fn a_field_that_has_moved_is_never_dropped(kafka: &Kafka) {
+    kafka.create("moved", 1).await;
+    let cluster = start(&["--workers", "1", "--window", "7d", "--programs", "activity"]).await;
+    let feed =
+        |run, names| kafka.feed(&cluster, &format!("calls --topic moved --group moved-{run} --duration {names}"));
+    let record = |src: u64, is_new: bool| {
+        let (secs, length) = if is_new { (None, Some(60)) } else { (Some(60), None) };
+        json!({"src": src, "dst": 0, "secs": secs, "length": length}).to_string()
+    };
+    // One of two producers changes, and then the other.
+    kafka.send_to("moved", 0, (1..=41).map(|src| record(src, src % 2 == 0))).await;
+    let mut first = feed(1, "secs");
+    assert_each_once(&cluster, 21).await;
+    kafka.send_to("moved", 0, (42..=200).map(|src| record(src, true))).await;
+    assert_stops(&mut first, "may have been renamed");
+    assert_stops(&mut feed(2, "secs"), "may have been renamed");
+    let _mended = feed(3, "secs,length");
+    assert_each_once(&cluster, 200).await;
+    let answer = run(&cluster, &["query", "SELECT sum(seconds) FROM subscribers", "--json"]).unwrap();
+    assert_eq!(answer.parse::<Value>().unwrap()["rows"][0][0], 200 * 60);
 }
 
 async fn letters_after_calls_stop_a_feed_only_if_no_call_follows(kafka: &Kafka) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use apache_avro::reader::datum::GenericDatumReader;
 use apache_avro::schema::ResolvedSchema;
 use apache_avro::types::Value;
-use apache_avro::{BigDecimal, Schema};
+use apache_avro::{AvroResult, BigDecimal, Schema, validator};
 use jiff::tz::Offset;
 use jiff::{SignedDuration, Timestamp};
 
@@ -15,8 +15,6 @@ use super::registry::Document;
 const MILLISECOND: i128 = 1_000_000;
 const MICROSECOND: i128 = 1_000;
 const DAY: i128 = 86_400_000 * MILLISECOND;
-/// It takes long to write out a number of a million digits.
-const DECIMAL_BITS_MAX: u64 = 512;
 
 pub(super) struct Avro {
     root: &'static Schema,
@@ -26,9 +24,16 @@ pub(super) struct Avro {
 
 impl Avro {
     /// Each of the `referenced` comes after those that it refers to.
-    pub fn new(own: &Document, referenced: &[(String, Document)]) -> Result<Self, apache_avro::Error> {
+    pub fn new(own: &Document, referenced: &[(String, Document)]) -> Result<Self, Box<dyn std::error::Error>> {
         apache_avro::util::max_allocation_bytes(TEXT_BYTES_MAX);
-        let (root, others) = Schema::parse_str_with_list(&own.schema, referenced.iter().map(|(_, it)| &it.schema))?;
+        AnyName::allow();
+        let simplified = |document: &Document| {
+            let mut schema = serde_json::from_str(&document.schema)?;
+            simplify(&mut schema);
+            serde_json::to_string(&schema)
+        };
+        let others = referenced.iter().map(|(_, it)| simplified(it)).collect::<Result<Vec<_>, _>>()?;
+        let (root, others) = Schema::parse_str_with_list(&simplified(own)?, others)?;
         // The reader borrows them, and a feed keeps each id's until it ends.
         let (root, others): (&Schema, &[Schema]) = (Box::leak(Box::new(root)), others.leak());
         let names = ResolvedSchema::new_with_schemata(others.iter().chain([root]).collect())?;
@@ -40,7 +45,21 @@ impl Avro {
         // Bytes that are left over show that another schema wrote them.
         let value = self.reader.read_value(&mut body).ok().filter(|_| body.is_empty())?;
         let mut json = Json::default();
-        self.write(&mut json, &value, self.root).map(|()| json.0)
+        self.write_with_type(&mut json, &value, self.root).map(|()| json.0)
+    }
+
+    /// For a whole record, and for what may be one of several kinds of record.
+    fn write_with_type(&self, json: &mut Json, value: &Value, schema: &Schema) -> Option<()> {
+        match (value, schema) {
+            (Value::Union(index, value), Schema::Union(union)) => {
+                self.write_with_type(json, value, union.variants().get(*index as usize)?)
+            }
+            (Value::Record(_), _) => {
+                self.write(json, value, schema)?;
+                schema.name().map_or(Some(()), |name| json.name_type(name.name(), &name.fullname(None)))
+            }
+            _ => self.write(json, value, schema),
+        }
     }
 
     fn write(&self, json: &mut Json, value: &Value, schema: &Schema) -> Option<()> {
@@ -48,6 +67,11 @@ impl Avro {
         let instant = |nanoseconds| Timestamp::from_nanosecond(nanoseconds).ok();
         match (value, schema) {
             (_, Schema::Ref { name }) => self.write(json, value, self.names.get_names().get(name)?),
+            (Value::Union(..), Schema::Union(union))
+                if union.variants().iter().filter_map(Schema::name).count() > 1 =>
+            {
+                self.write_with_type(json, value, schema)
+            }
             (Value::Union(index, value), Schema::Union(union)) => {
                 self.write(json, value, union.variants().get(*index as usize)?)
             }
@@ -62,10 +86,10 @@ impl Avro {
                 json.object(BTreeMap::from_iter(values), |json, it| self.write(json, it, &map.types))
             }
             (Value::Decimal(unscaled), Schema::Decimal(decimal)) => {
-                write_decimal(json, &BigDecimal::new(unscaled.clone().into(), decimal.scale.try_into().ok()?))
+                json.decimal(&BigDecimal::new(unscaled.clone().into(), decimal.scale.try_into().ok()?))
             }
             (Value::Union(..) | Value::Record(_) | Value::Array(_) | Value::Map(_) | Value::Decimal(_), _) => None,
-            (Value::BigDecimal(decimal), _) => write_decimal(json, decimal),
+            (Value::BigDecimal(decimal), _) => json.decimal(decimal),
             (Value::Null, _) => json.plain(&()),
             (Value::Boolean(value), _) => json.plain(value),
             (Value::Int(value), _) => json.plain(value),
@@ -112,12 +136,58 @@ fn time_of_day(nanoseconds: i128) -> Option<jiff::civil::Time> {
     Some(Offset::UTC.to_datetime(instant).time())
 }
 
-/// The reader would not know whether `3.000` is three or three thousand, so a fraction ends with no zero.
-fn write_decimal(json: &mut Json, decimal: &BigDecimal) -> Option<()> {
-    let (digits, scale) = decimal.as_bigint_and_scale();
-    if digits.bits() > DECIMAL_BITS_MAX || scale.unsigned_abs() > DECIMAL_BITS_MAX {
-        return json.plain("out of range");
+/// Takes out what plays no part in reading a record by the schema that wrote it. Registries do not check those parts, and
+/// the library would refuse the schema for them.
+fn simplify(schema: &mut serde_json::Value) {
+    match schema {
+        serde_json::Value::Object(members) => {
+            let is_uuid_text = members.get("type").is_some_and(|it| it == "string");
+            members.retain(|name, _| match &**name {
+                "default" | "aliases" | "doc" | "order" => false,
+                "logicalType" => !is_uuid_text,
+                _ => true,
+            });
+            members.values_mut().for_each(simplify);
+        }
+        serde_json::Value::Array(elements) => elements.iter_mut().for_each(simplify),
+        _ => {}
     }
-    let text = decimal.to_plain_string();
-    json.plain(if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text })
+}
+
+/// Takes any name, as registries and their clients do: Debezium's namespaces have hyphens, and columns have accents.
+struct AnyName;
+
+impl AnyName {
+    /// It holds for the whole process, and only the first call counts.
+    fn allow() {
+        drop(validator::set_schema_name_validator(Box::new(Self)));
+        drop(validator::set_schema_namespace_validator(Box::new(Self)));
+        drop(validator::set_enum_symbol_name_validator(Box::new(Self)));
+        drop(validator::set_record_field_name_validator(Box::new(Self)));
+    }
+}
+
+impl validator::SchemaNameValidator for AnyName {
+    /// Returns where the name begins after its namespace.
+    fn validate(&self, name: &str) -> AvroResult<usize> {
+        Ok(name.rfind('.').map_or(0, |dot| dot + 1))
+    }
+}
+
+impl validator::SchemaNamespaceValidator for AnyName {
+    fn validate(&self, _: &str) -> AvroResult<()> {
+        Ok(())
+    }
+}
+
+impl validator::EnumSymbolNameValidator for AnyName {
+    fn validate(&self, _: &str) -> AvroResult<()> {
+        Ok(())
+    }
+}
+
+impl validator::RecordFieldNameValidator for AnyName {
+    fn validate(&self, _: &str) -> AvroResult<()> {
+        Ok(())
+    }
 }

@@ -2,12 +2,19 @@
 
 use std::fmt::Display;
 
+use apache_avro::BigDecimal;
 use serde::Serialize;
+use tidewater_records::{TYPE_MEMBER, marked, undecoded};
 
 /// A small record can stand for far more text than this, since it need not spell out names and defaults.
 pub(super) const TEXT_BYTES_MAX: usize = 64 << 20;
+/// So many bytes are a digest or a UUID, which names a thing as it is. Fewer may be a packed number.
+const NAME_BYTES_MIN: usize = 16;
 /// From here on, a float of 32 bits lacks digits of a whole number.
 const EXACT_FLOAT_END: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
+
+/// It takes long to write out a number of a million digits.
+const DECIMAL_BITS_MAX: u64 = 512;
 
 /// Each method gives `None` once the text is too long.
 #[derive(Default)]
@@ -29,12 +36,36 @@ impl Json {
 
     /// Bytes that are no text must not pass for a number's digits, which a switch packs in an order of its own.
     pub fn bytes(&mut self, bytes: &[u8]) -> Option<()> {
-        match str::from_utf8(bytes) {
-            Ok(text) => self.plain(text),
-            Err(_) => {
-                self.text(format_args!("0x{}", String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))))
-            }
+        let in_hexadecimal = || format!("0x{}", String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))));
+        let (text, is_text) = match str::from_utf8(bytes) {
+            Ok(text) => (text.into(), !text.trim_ascii().contains(char::is_control)),
+            Err(_) => (in_hexadecimal(), false),
+        };
+        let is_name =
+            bytes.len() >= NAME_BYTES_MIN && bytes.iter().filter(|&&byte| byte == 0).count() < bytes.len() / 2;
+        self.plain(&if is_text || is_name { text } else { undecoded(&text) })
+    }
+
+    /// The reader would not know whether `3.000` is three or three thousand, so a fraction ends with no zero.
+    pub fn decimal(&mut self, decimal: &BigDecimal) -> Option<()> {
+        let (digits, scale) = decimal.as_bigint_and_scale();
+        if digits.bits() > DECIMAL_BITS_MAX || scale.unsigned_abs() > DECIMAL_BITS_MAX {
+            return self.plain("out of range");
         }
+        let text = decimal.to_plain_string();
+        self.plain(if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text })
+    }
+
+    /// Adds the names of its type to the object that has just been written, since another type may have the same fields.
+    pub fn name_type(&mut self, name: &str, full_name: &str) -> Option<()> {
+        if self.0.pop_if(|last| *last == b'}').is_some() {
+            self.0.extend((self.0.last() != Some(&b'{')).then_some(b','));
+            self.plain(TYPE_MEMBER)?;
+            self.0.push(b':');
+            self.plain(&marked(true, [name, full_name]))?;
+            self.0.push(b'}');
+        }
+        Some(())
     }
 
     pub fn array<T>(

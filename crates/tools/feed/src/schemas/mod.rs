@@ -48,6 +48,11 @@ impl Schemas {
     }
 }
 
+/// The id of the schema that a record names, if it names one.
+pub(crate) fn schema_id(record: &[u8]) -> Option<u32> {
+    unframe(record).map(|(id, _)| id)
+}
+
 fn unframe(record: &[u8]) -> Option<(u32, &[u8])> {
     let (id, body) = record.strip_prefix(&[0])?.split_first_chunk()?;
     Some((u32::from_be_bytes(*id), body))

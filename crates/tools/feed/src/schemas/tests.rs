@@ -6,14 +6,14 @@ use std::net::TcpListener;
 use parking_lot::Mutex;
 use prost_reflect::prost::encoding::encode_varint;
 use serde_json::{Value, json};
-use tidewater_records::{Decoder, Encoding, Mapping, Timestamp};
+use tidewater_records::{Decoder, Encoding, Mapping, TYPE_MEMBER, Timestamp, marked, undecoded};
 
 use super::*;
 use crate::Error;
 
 const BEGAN: i64 = 1_778_746_520;
 
-/// Answers for each path, of which the last is repeated. It also gives the heads of the requests.
+/// Answers for each path, with or without the topic's subject, of which the last is repeated. It also gives the heads of the requests.
 fn serve(answers: Vec<(&'static str, u16, Value)>) -> (Registry, Arc<Mutex<Vec<String>>>) {
     let (listener, heads) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(Vec::new())));
     let registry = Registry::new(&format!("http://ann:secret@{}/api/", listener.local_addr().unwrap()), None).unwrap();
@@ -22,7 +22,11 @@ fn serve(answers: Vec<(&'static str, u16, Value)>) -> (Registry, Arc<Mutex<Vec<S
         for mut stream in listener.incoming().flatten() {
             let lines = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
             let head = Vec::from_iter(lines).join("\n");
-            let is_asked = |answer: &(&str, _, _)| head.starts_with(&format!("GET /api{} ", answer.0));
+            let is_asked = |answer: &(&str, _, _)| {
+                ["", "?subject=calls-value"]
+                    .iter()
+                    .any(|query| head.starts_with(&format!("GET /api{}{query} ", answer.0)))
+            };
             let (_, status, body) = match answers.iter().position(is_asked) {
                 Some(first) if answers[first + 1..].iter().any(is_asked) => answers.remove(first),
                 Some(only) => answers[only].clone(),
@@ -57,9 +61,16 @@ fn inner(field: u64, bytes: impl AsRef<[u8]>) -> Vec<u8> {
     [&varint(field << 3 | 2), &varint(bytes.as_ref().len() as u64), bytes.as_ref()].concat()
 }
 
+/// Without the name of the record's own type.
 async fn read(registry: &Registry, id: u8, body: &[u8]) -> Result<Result<Value, String>, Error> {
+    let mut found = read_whole(registry, id, body).await?;
+    found.iter_mut().filter_map(Value::as_object_mut).for_each(|members| _ = members.remove(TYPE_MEMBER));
+    Ok(found)
+}
+
+async fn read_whole(registry: &Registry, id: u8, body: &[u8]) -> Result<Result<Value, String>, Error> {
     let record = [&[0, 0, 0, 0, id], body].concat();
-    let text = registry.schemas_of([&record[..]].into_iter()).await?.text(&record);
+    let text = registry.schemas_of("calls", [&record[..]].into_iter()).await?.text(&record);
     Ok(text.map(|text| serde_json::from_slice(&text).unwrap()).map_err(|flaw| flaw.to_string()))
 }
 
@@ -89,7 +100,7 @@ async fn avro_is_read_with_its_unions_logical_types_and_references() {
         ("never", logical("long", "timestamp-millis"), long(i64::MAX), json!("out of range")),
         ("day", logical("int", "date"), long(BEGAN / 86_400), json!("2026-05-14")),
         ("clock", logical("int", "time-millis"), long(336_000), json!("00:05:36")),
-        ("packed", json!("bytes"), sized([0x44, 0x97]), json!("0x4497")),
+        ("packed", json!("bytes"), sized([0x44, 0x97]), json!(undecoded("0x4497"))),
         ("rounded", json!("float"), 447_700_900_123_f32.to_le_bytes().into(), json!("4.477009e11")),
         (
             "tags",
@@ -112,7 +123,7 @@ async fn avro_is_read_with_its_unions_logical_types_and_references() {
         assert!(read(&registry, 1, &body[..length]).await.unwrap().is_err(), "{length}");
     }
     assert!(read(&registry, 1, &[&body[..], &[0]].concat()).await.unwrap().is_err());
-    assert_eq!(heads.lock().len(), 2);
+    assert_eq!(heads.lock().len(), 3, "the schema, the contexts and the reference");
     assert!(heads.lock().iter().all(|head| head.contains("authorization: Basic YW5uOnNlY3JldA==")));
 
     let call = |src: &str| {
@@ -136,7 +147,7 @@ async fn protobuf_is_read_with_its_defaults_known_types_and_imports() {
           map<string, int32> counts = 1;
           message Call {
             option (confluent.message_meta) = { doc: "a call" };
-            enum Kind { VOICE = 0; SMS = 1; }
+            enum Kind { option allow_alias = true; VOICE = 0; SMS = 1; TEXT = 1; }
             Party from = 1 [(confluent.field_meta) = { params: [{ key: "a", value: "b" }] }];
             uint64 dst_number = 2; int32 secs = 3; Kind kind = 4; optional string cell = 5;
             google.protobuf.Timestamp began = 6; google.protobuf.Duration length = 7;
@@ -163,9 +174,10 @@ async fn protobuf_is_read_with_its_defaults_known_types_and_imports() {
         number(13, 0),
     ];
     let expected = json!({
-        "from": {"number": "+447700900123", "plan": 4}, "dst_number": u64::MAX, "secs": 0, "kind": "VOICE", "cell": null,
-        "began": "2026-05-14T08:15:20Z", "length": "PT5M36.5S", "answered": false, "day": "", "legs": [-2, 2],
-        "tags": {"a": "SMS"}, "trunk": null, "port": 0,
+        "from": {"number": "+447700900123", "plan": 4}, "dst_number": u64::MAX, "cell": null,
+        "secs": marked(false, ["0"]), "kind": marked(false, ["VOICE"]),
+        "began": "2026-05-14T08:15:20Z", "length": "PT5M36.5S", "answered": false, "day": null, "legs": [-2, 2],
+        "tags": {"a": marked(true, ["SMS", "TEXT"])}, "trunk": null, "port": 0,
     });
     assert_eq!(read(&registry, 1, &body.concat()).await.unwrap(), Ok(expected));
     let counting_maps = [[2, 1, 1].map(long).concat(), body[1..].concat()].concat();
@@ -173,6 +185,85 @@ async fn protobuf_is_read_with_its_defaults_known_types_and_imports() {
     for body in [&[][..], &[2, 4], &[4, 2, 4], &[1], &[0, 0x0a, 9, b'a']] {
         assert!(read(&registry, 1, body).await.unwrap().is_err(), "{body:?}");
     }
+}
+
+#[tokio::test]
+async fn a_schema_and_its_references_are_those_of_the_subjects_context() {
+    let party = |field: &str| {
+        let fields = json!([{"name": field, "type": "int"}]);
+        json!({"schema": json!({"type": "record", "name": "cdr.Party", "fields": fields}).to_string()})
+    };
+    let mut own = avro(&[("party", json!("Party"))]);
+    own["references"] = json!([{"name": "cdr.Party", "subject": "party", "version": 1}]);
+    let lacking = json!({"error_code": 40402});
+    let (registry, _) = serve(vec![
+        ("/schemas/ids/1?subject=calls-value", 200, own.clone()),
+        ("/contexts", 200, json!([".roaming", "."])),
+        ("/schemas/ids/1?subject=%3A.%3A", 200, avro(&[("other", json!("int"))])),
+        ("/schemas/ids/1?subject=%3A.roaming%3A", 200, own),
+        ("/subjects/party/versions/1?deleted=true", 200, party("dst")),
+        // The reference reaches this server late.
+        ("/subjects/:.roaming:party/versions/1?deleted=true", 404, lacking),
+        ("/subjects/:.roaming:party/versions/1?deleted=true", 200, party("src")),
+    ]);
+    assert_eq!(read(&registry, 1, &long(7)).await.unwrap(), Ok(json!({"party": {"src": 7}})));
+}
+
+#[tokio::test]
+async fn names_and_defaults_that_a_registry_takes_refuse_no_record() {
+    let kind = json!({"type": "enum", "name": "2g-kind", "symbols": ["SMS-MO"], "default": "none"});
+    let fields = json!([
+        {"name": "durée", "type": "int", "default": "", "aliases": ["a b"], "order": "any"},
+        {"name": "trunk", "type": logical("string", "uuid"), "default": null},
+        {"name": "kind", "type": kind},
+        {"name": "last kind", "type": ["null", "billing-db.public.2g-kind"], "default": 5},
+    ]);
+    let schema = json!({"type": "record", "name": "Value", "namespace": "billing-db.public", "fields": fields});
+    let (registry, _) = serve(vec![("/schemas/ids/1", 200, json!({"schema": schema.to_string()}))]);
+    let found = read(&registry, 1, &[long(60), sized("T1"), long(0), long(1), long(0)].concat()).await.unwrap();
+    assert_eq!(found, Ok(json!({"durée": 60, "trunk": "T1", "kind": "SMS-MO", "last kind": "SMS-MO"})));
+}
+
+#[tokio::test]
+async fn a_condition_tells_types_with_the_same_fields_apart() {
+    let fields = json!([{"name": "src", "type": "int"}, {"name": "dst", "type": "int"}]);
+    let halves =
+        ["Moc", "Mtc"].map(|name| json!({"type": "record", "name": name, "namespace": "cdr", "fields": fields}));
+    let messages = "syntax = 'proto3'; package cdr; message Moc { int32 src = 1; int32 dst = 2; }
+        message Mtc { int32 src = 1; int32 dst = 2; }";
+    let (registry, _) = serve(vec![
+        ("/schemas/ids/1", 200, json!({"schema": json!(halves).to_string()})),
+        ("/schemas/ids/2", 200, avro(&[("leg", json!(halves))])),
+        ("/schemas/ids/3", 200, json!({"schemaType": "PROTOBUF", "schema": messages})),
+    ]);
+    for (id, path) in [(1, ""), (2, "leg."), (3, "")] {
+        let mapping = Mapping { src: format!("{path}src"), dst: format!("{path}dst"), ..Mapping::default() };
+        let condition = format!(r#"{path}"$type" = 'Moc' AND {path}"$type" = 'cdr.Moc'"#).parse().unwrap();
+        let decoder = Decoder::new(mapping, Encoding::Json).unwrap().only_where(condition).unwrap();
+        for half in 0..2 {
+            let body = if id == 3 {
+                [long(1), long(half), number(1, 1), number(2, 2)].concat()
+            } else {
+                [half, 1, 2].map(long).concat()
+            };
+            let text = read_whole(&registry, id, &body).await.unwrap().unwrap().to_string();
+            let found =
+                decoder.contents(text.as_bytes(), Timestamp { milliseconds: Some(BEGAN * 1000), is_trusted: true });
+            assert_eq!((found.calls.len() as i64, i64::from(found.left_out)), (1 - half, half), "{text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_built_in_type_is_decoded_or_is_no_value() {
+    let own = r#"syntax = "proto3"; import "confluent/type/decimal.proto"; import "google/type/money.proto";
+        message Call { repeated confluent.type.Decimal imei = 1; google.type.Money price = 2; bytes cell = 3; }"#;
+    let (registry, _) = serve(vec![("/schemas/ids/1", 200, json!({"schemaType": "PROTOBUF", "schema": own}))]);
+    let imei = [inner(1, &352_099_001_761_481_u64.to_be_bytes()[1..]), number(2, 15)].concat();
+    let decimals = [imei, inner(1, [0]), [inner(1, [125]), number(3, 1)].concat(), Vec::new()].map(|it| inner(1, it));
+    let body = [vec![0], decimals.concat(), inner(2, inner(1, "EUR")), inner(3, [0])].concat();
+    let expected = json!({"imei": ["352099001761481", "0", "12.5", "0"], "price": {}, "cell": undecoded("\0")});
+    assert_eq!(read(&registry, 1, &body).await.unwrap(), Ok(expected));
 }
 
 #[tokio::test]
@@ -217,6 +308,6 @@ async fn only_a_registrys_word_that_it_lacks_a_schema_makes_a_dead_letter() {
     assert_eq!(read(&registry, 6, b"{}").await.unwrap(), Ok(json!({})));
     assert!(read(&registry, 7, &[]).await.unwrap().unwrap_err().contains("the registry has"));
     let asked = heads.lock().len();
-    assert_eq!(registry.schemas_of([&b"{}"[..]].into_iter()).await.unwrap().text(b"{}").unwrap(), &b"{}"[..]);
+    assert_eq!(registry.schemas_of("calls", [&b"{}"[..]].into_iter()).await.unwrap().text(b"{}").unwrap(), &b"{}"[..]);
     assert_eq!(heads.lock().len(), asked);
 }

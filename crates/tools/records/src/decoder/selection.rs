@@ -6,7 +6,7 @@ use super::{Decoder, Encoding, without_line_end};
 use crate::condition::Cell;
 use crate::json::Object;
 use crate::mapping::column_named;
-use crate::{Condition, Error, Flaw, RECORD_ROWS_MAX, csv};
+use crate::{Condition, Error, Flaw, RECORD_ROWS_MAX, csv, marked};
 
 /// Each row repeats what its record has beside the array, and this limits all those copies together.
 const COPIED_BYTES_MAX: usize = 256 << 20;
@@ -14,7 +14,7 @@ const COPIED_BYTES_MAX: usize = 256 << 20;
 /// Which parts of a record are calls. By default all are.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Selection {
-    condition: Option<Condition>,
+    pub condition: Option<Condition>,
     /// For CSV, the column of each of the condition's fields.
     columns: Vec<usize>,
     pub array: Option<String>,
@@ -42,10 +42,11 @@ impl Decoder {
 
     pub(super) fn is_selected(&self, row: &[u8]) -> Result<bool, Flaw> {
         let Selection { condition: Some(condition), columns: wanted, .. } = &self.selection else { return Ok(true) };
+        let zone = self.mapping.time_format.zone.as_ref();
         let Encoding::Csv { columns, .. } = &self.encoding else {
             let object = Object::parse(row)?;
             let cells = condition.fields().iter().map(|name| object.cell(name));
-            return condition.is_met(&cells.collect::<Result<Vec<_>, _>>()?);
+            return condition.is_met(&cells.collect::<Result<Vec<_>, _>>()?, zone);
         };
         let (line, mut cells) = (without_line_end(row), Vec::from_iter(wanted.iter().map(|_| Cell::Null)));
         let separator = csv::separator_for(line, columns.len()).unwrap_or_else(|| csv::separator_of(line));
@@ -59,7 +60,7 @@ impl Decoder {
         if found != columns.len() && (found < 2 || wanted.iter().any(|&column| column > 0)) {
             return Err(Flaw::Columns { found, expected: columns.len() });
         }
-        condition.is_met(&cells)
+        condition.is_met(&cells, zone)
     }
 
     /// Visits the rows that an array makes of each of a record's `objects`, which are slices of it.
@@ -74,12 +75,12 @@ impl Decoder {
     ) {
         let offset = |part: &[u8], whole: &[u8]| part.as_ptr().addr() - whole.as_ptr().addr();
         let (mut first, mut counted_to, mut copied, mut row) = (objects.len(), 0, 0_usize, Vec::new());
-        for &object in objects {
+        for (own_number, &object) in (0..).zip(objects) {
             let (text, elements) = match Object::parse(object).and_then(|it| elements_of(&it, array)) {
                 Ok(found) => found,
                 // It may be of a kind that has no calls, and is to be left out.
                 Err(_) if self.is_selected(object) == Ok(false) => {
-                    visit(0, Ok(object));
+                    visit(own_number, Ok(object));
                     continue;
                 }
                 Err(flaw) => {
@@ -87,7 +88,7 @@ impl Decoder {
                     continue;
                 }
             };
-            first += record[counted_to..offset(text, record)].iter().filter(|byte| b",[".contains(byte)).count();
+            first += marked::count_separators(&record[counted_to..offset(text, record)]);
             counted_to = offset(text, record);
             copied = copied.saturating_add(elements.len().saturating_mul(object.len() - text.len()));
             if first + elements.len() > RECORD_ROWS_MAX || copied > COPIED_BYTES_MAX {

@@ -1,14 +1,16 @@
 //! The calls in one record of a topic. Each is read by the rules for a row of a file, but a record also has a timestamp,
 //! and may hold several rows.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::value::RawValue;
 use tidewater_model::{Edge, Fields, Time};
 
 use super::{Decoder, Encoding, json_values, without_line_end};
-use crate::changes::member_names;
+use crate::json::{Object, is_vacant};
 use crate::mapping::{FIELDS, TIME, Value};
+use crate::members::{Member, Presence, members_of, value_hash};
 use crate::survey::Signs;
-use crate::{Flaw, PLAUSIBLE_TIME_MIN, TimeFormat, Zone, csv};
+use crate::{FieldMapping, Flaw, PLAUSIBLE_TIME_MIN, TimeFormat, Zone, csv, marked};
 
 /// The most rows that one record may hold.
 pub const RECORD_ROWS_MAX: usize = 1 << 20;
@@ -17,6 +19,9 @@ const UNREAD_TIME: &str = "read, though it looks like the call's time (name that
 const DELAY_MAX: i128 = 366 * DAY as i128;
 const DAY: Time = 86_400;
 const NAME_CHARACTERS_MAX: usize = 64;
+const FIRST_FIELD: usize = FIELDS - FieldMapping::COUNT;
+const KIND: usize = FIRST_FIELD + 1;
+const IMEI: usize = FIRST_FIELD + 3;
 
 /// The timestamp that came with a record. It dates a call that has no time of its own.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +51,8 @@ pub struct TopicCall {
     /// Its fields, if the mapping names any and it has any.
     pub fields: Option<Fields>,
     pub(crate) signs: Signs,
-    /// For each field, whether it is a member of this row of JSON.
-    pub(crate) members: [bool; FIELDS],
+    /// For each of the call's fields, whether the object that would have it is null.
+    pub(crate) is_within_null: [bool; FieldMapping::COUNT],
 }
 
 /// What a record holds.
@@ -61,8 +66,12 @@ pub struct Contents {
     pub left_out: u32,
     /// The record's timestamp, or 0. It says only which records came later.
     pub sent: i64,
+    /// The id of its schema, if it names one.
+    pub schema: Option<u32>,
     /// Those of its first good row, if that is JSON.
-    pub(crate) names: Vec<u64>,
+    pub(crate) members: Vec<Member>,
+    /// What that row has for each field.
+    pub(crate) presences: [Presence; FIELDS],
 }
 
 impl From<Flaw> for Contents {
@@ -81,61 +90,105 @@ impl Flaw {
 impl Decoder {
     /// Reads a record of a topic. A row's number depends on its bytes alone, since that goes into an id.
     pub fn contents(&self, record: &[u8], timestamp: Timestamp) -> Contents {
-        let record = match self.unframed(record) {
-            Ok(record) => record,
-            Err(flaw) => return flaw.into(),
-        };
-        let mut contents = Contents { sent: timestamp.milliseconds.unwrap_or(0).max(0), ..Contents::default() };
-        let flaw = match &self.selection.array {
-            Some(_) => Flaw::Unreadable("a JSON object"),
-            None => match self.add_row(&mut contents, None, record, timestamp) {
-                Ok(()) => return contents,
-                Err(flaw @ (Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })) => flaw,
-                Err(flaw) => return flaw.into(),
-            },
-        };
-        let rows = self.rows_of(record);
-        if rows.is_empty() || (self.selection.array.is_none() && rows == [record.trim_ascii()]) {
-            return flaw.into();
-        }
-        if rows.len() > RECORD_ROWS_MAX {
-            return Flaw::Unreadable("a record of at most 1,048,576 rows").into();
-        }
-        let mut add = |number, row: Result<&[u8], Flaw>| {
-            if let Err(flaw) = row.and_then(|row| self.add_row(&mut contents, Some(number), row, timestamp)) {
-                contents.flaw.get_or_insert(flaw);
-            }
-        };
-        match &self.selection.array {
-            Some(array) => self.visit_elements((record, &rows), array, add),
-            None => (0..).zip(rows).for_each(|(number, row)| add(number, Ok(row))),
-        }
+        let mut contents = self.contents_where(record, timestamp, |_, row| self.is_selected(row));
         if contents.calls.is_empty() && contents.flaw.is_none() {
             contents.left_out = contents.left_out.max(1);
         }
         contents
     }
 
-    /// Adds a row's call, or counts it as left out. A bad one changes nothing.
-    fn add_row(&self, to: &mut Contents, number: Option<u32>, row: &[u8], timestamp: Timestamp) -> Result<(), Flaw> {
-        if !self.is_selected(row)? {
-            to.left_out += 1;
-            return Ok(());
+    /// Reads the rows with these numbers, whatever the condition says. A record that is one plain row has the row 0.
+    pub fn contents_among(&self, record: &[u8], timestamp: Timestamp, is_wanted: impl Fn(u32) -> bool) -> Contents {
+        self.contents_where(record, timestamp, |number, row| match self.is_selected(row) {
+            Err(flaw) if number.is_none() && may_be_several(&flaw) => Err(flaw),
+            _ => Ok(is_wanted(number.unwrap_or(0))),
+        })
+    }
+
+    /// Whether a row that the condition leaves out has a caller or a callee, so that other options may make a call of it.
+    pub fn leaves_out_a_party(&self, record: &[u8]) -> bool {
+        let mut has_party = false;
+        self.visit_rows(record, |_, row| {
+            let is_party =
+                |[src, dst, ..]: [Value<'_>; FIELDS]| Ok(!matches!([src, dst], [Value::Missing, Value::Missing]));
+            has_party |= !self.is_selected(row)? && self.with_values(row, is_party) == Ok(true);
+            Ok(())
+        });
+        has_party
+    }
+
+    fn contents_where(
+        &self,
+        record: &[u8],
+        timestamp: Timestamp,
+        is_wanted: impl Fn(Option<u32>, &[u8]) -> Result<bool, Flaw>,
+    ) -> Contents {
+        let mut contents = Contents { sent: timestamp.milliseconds.unwrap_or(0).max(0), ..Contents::default() };
+        contents.flaw = self.visit_rows(record, |number, row| {
+            if is_wanted(number, row)? {
+                return self.add_row(&mut contents, number, row, timestamp);
+            }
+            contents.left_out += 1;
+            Ok(())
+        });
+        contents
+    }
+
+    /// Visits the record as one row, or if it proves to be none, each of its rows. Returns the first flaw.
+    pub(super) fn visit_rows(
+        &self,
+        record: &[u8],
+        mut visit: impl FnMut(Option<u32>, &[u8]) -> Result<(), Flaw>,
+    ) -> Option<Flaw> {
+        let record = match self.unframed(record) {
+            Ok(record) => record,
+            Err(flaw) => return Some(flaw),
+        };
+        let flaw = match &self.selection.array {
+            Some(_) => Flaw::Unreadable("a JSON object"),
+            None => match visit(None, record).err()? {
+                flaw if may_be_several(&flaw) => flaw,
+                flaw => return Some(flaw),
+            },
+        };
+        let rows = self.rows_of(record);
+        if rows.is_empty() || (self.selection.array.is_none() && rows == [record.trim_ascii()]) {
+            return Some(flaw);
         }
-        let call = TopicCall { row: number, ..self.row_of_topic(row, timestamp)? };
+        if rows.len() > RECORD_ROWS_MAX {
+            return Some(Flaw::Unreadable("a record of at most 1,048,576 rows"));
+        }
+        let mut first_flaw = None;
+        let mut add = |number, row: Result<&[u8], Flaw>| {
+            if let Err(flaw) = row.and_then(|row| visit(Some(number), row)) {
+                first_flaw.get_or_insert(flaw);
+            }
+        };
+        match &self.selection.array {
+            Some(array) => self.visit_elements((record, &rows), array, add),
+            None => (0..).zip(rows).for_each(|(number, row)| add(number, Ok(row))),
+        }
+        first_flaw
+    }
+
+    /// Adds a row's call. A bad one changes nothing.
+    fn add_row(&self, to: &mut Contents, number: Option<u32>, row: &[u8], timestamp: Timestamp) -> Result<(), Flaw> {
+        let (call, presences) = self.row_of_topic(row, timestamp)?;
         if to.calls.is_empty() && matches!(self.encoding, Encoding::Json) {
-            to.names = member_names(row);
+            let mut fields = self.mapping.fields.names().into_iter().zip(&presences[FIRST_FIELD..]);
+            let lacks_any = fields.any(|(name, presence)| name.is_some() && !matches!(presence, Presence::Filled(_)));
+            (to.members, to.presences) = (members_of(row, lacks_any), presences);
         }
         // Most records have one call, and a feed holds thousands of them.
         to.calls.reserve_exact(number.is_none().into());
-        to.calls.push(call);
+        to.calls.push(TopicCall { row: number, ..call });
         Ok(())
     }
 
     /// Reads a record of one row. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
     pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
         let timestamp = Timestamp { milliseconds: own_time.map(|time| i64::from(time) * 1000), is_trusted: true };
-        self.row_of_topic(self.unframed(record)?, timestamp).map(|call| call.edge)
+        self.row_of_topic(self.unframed(record)?, timestamp).map(|(call, _)| call.edge)
     }
 
     /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.
@@ -163,7 +216,7 @@ impl Decoder {
         lines.filter(|line| !line.trim_ascii().is_empty()).take(RECORD_ROWS_MAX + 1).collect()
     }
 
-    fn row_of_topic(&self, row: &[u8], timestamp: Timestamp) -> Result<TopicCall, Flaw> {
+    fn row_of_topic(&self, row: &[u8], timestamp: Timestamp) -> Result<(TopicCall, [Presence; FIELDS]), Flaw> {
         let (mapping, is_csv) = (&self.mapping, matches!(self.encoding, Encoding::Csv { .. }));
         let read = |values: [Value<'_>; FIELDS], has_time_field: bool| {
             // In a file, an empty time is a bad row too.
@@ -181,17 +234,48 @@ impl Decoder {
                 edge: call.edge,
                 fields: call.fields,
                 signs: call.signs,
-                members: [false; FIELDS],
+                is_within_null: Default::default(),
             })
         };
         if is_csv {
-            return self.with_values(row, |values| read(values, self.indexes[TIME].is_some()));
+            let call = self.with_values(row, |values| read(values, self.indexes[TIME].is_some()))?;
+            return Ok((call, Default::default()));
         }
-        let texts = self.json_texts(row)?;
+        let object = Object::parse(row)?;
+        let (mut texts, names) = (self.texts_of(&object)?, mapping.names());
+        let presences = std::array::from_fn(|field| match (&texts[field], names[field]) {
+            (Some(text), _) if is_vacant(text) => Presence::Vacant,
+            (Some(text), _) => Presence::Filled(value_hash(text.as_bytes())),
+            (None, Some(name)) if name.split(',').any(|name| object.is_within_null(name)) => Presence::WithinNull,
+            (None, _) => Presence::Absent,
+        });
+        for (field, text) in texts.iter_mut().enumerate() {
+            // As a name, it would be no handset that is known by its digits, and all unknown ones would be the same.
+            if field >= IMEI && text.as_deref().is_some_and(|it| marked::is_undecoded(it) || is_number_in_base64(it)) {
+                let expected =
+                    "digits or a name, but a number as bytes (have its producer send it as a number or as text)";
+                return Err(Flaw::Invalid { field: names[field].unwrap_or_default().into(), expected });
+            }
+            if let Some(text) = text.as_mut().filter(|text| marked::is_marked(text)) {
+                *text = self.unmarked(field, text).into();
+            }
+        }
         let mut call = read(json_values(&texts), texts[TIME].is_some())?;
         call.signs.lacks = self.members_lacking(&texts);
-        call.members = texts.each_ref().map(Option::is_some);
-        Ok(call)
+        call.is_within_null = std::array::from_fn(|field| presences[FIRST_FIELD + field] == Presence::WithinNull);
+        Ok((call, presences))
+    }
+
+    /// What a [marked](marked::marked) text means in this field.
+    fn unmarked<'a>(&self, field: usize, text: &'a str) -> &'a str {
+        let (mut names, may_be_unsent) =
+            (marked::names(text), self.mapping.names()[field].is_some_and(|it| it.ends_with(',')));
+        match field {
+            // All withheld callers would otherwise be one subscriber, the number 0.
+            0 | 1 if marked::is_unsent(text) && !may_be_unsent => "",
+            KIND if let Some(name) = self.mapping.fields.name_of_kind(names.clone()) => name,
+            _ => names.next().unwrap_or_default(),
+        }
     }
 
     /// A timestamp says when a record was sent, which may be hours after the call.
@@ -219,6 +303,17 @@ impl Decoder {
     }
 }
 
+/// As Kafka Connect writes a decimal in JSON. An IMEI takes seven bytes, and a longer text may be a pseudonym.
+fn is_number_in_base64(text: &str) -> bool {
+    let is_number = |bytes: Vec<u8>| bytes.len() <= 7 || bytes.iter().all(|&byte| byte == 0);
+    text.ends_with('=') && BASE64_STANDARD.decode(text).is_ok_and(is_number)
+}
+
+/// Whether a record that has this flaw as one row may be several.
+fn may_be_several(flaw: &Flaw) -> bool {
+    matches!(flaw, Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })
+}
+
 /// Visits each member that is no object, with its path and its text. Deep ones are passed over.
 fn visit_members(object: &[u8], path: &str, visit: &mut impl FnMut(&str, &[u8])) {
     let members = serde_json::from_slice::<std::collections::BTreeMap<String, &RawValue>>(object);
@@ -226,7 +321,8 @@ fn visit_members(object: &[u8], path: &str, visit: &mut impl FnMut(&str, &[u8]))
         let name = if path.is_empty() { name } else { format!("{path}.{name}") };
         match value.get().as_bytes() {
             inner @ [b'{', ..] if name.matches('.').count() < 3 => visit_members(inner, &name, visit),
-            [b'{' | b'[', ..] => {}
+            // A marked text is a default or an enum's value, and its escape has digits.
+            [b'{' | b'[', ..] | [b'"', b'\\', ..] => {}
             [b'"', text @ .., b'"'] | text => visit(&name, text),
         }
     }

@@ -1,7 +1,7 @@
 //! Conditions on a topic's rows, and arrays of calls within its records.
 
 use super::*;
-use crate::{Contents, Timestamp, TopicSurvey, Verdict};
+use crate::{Contents, FieldMapping, Selector, TimeFormat, Timestamp, TopicSurvey, Verdict, Zone, marked};
 
 const STAMP: Timestamp = Timestamp { milliseconds: Some(1_778_746_520_000), is_trusted: true };
 
@@ -47,6 +47,84 @@ fn a_condition_has_sqls_answer_or_else_the_row_is_bad() {
 }
 
 #[test]
+fn times_and_lengths_are_compared_as_such_however_they_are_spelt() {
+    let record = br#"{"src": 1, "dst": 2, "at": "2026-05-14T08:15:20.500Z", "local": "2026-05-14T10:15:20",
+        "day": "2026-05-14", "clock": "08:15:20", "length": "PT1M30S", "unix": 1778746520, "note": "14/05/2026"}"#;
+    let fate_in = |zone: Option<&str>, condition| {
+        let time_format = TimeFormat { zone: zone.map(|it| Zone::at_offset(it).unwrap()), ..TimeFormat::default() };
+        fate(only(json(Mapping { time_format, ..Mapping::default() }), condition).contents(record, STAMP))
+    };
+    for (condition, expected) in [
+        ("at >= '2026-05-14T09:15:20+01:00' AND at < '2026-05-14T03:15:21-05:00'", Ok(true)),
+        ("at > '2026-05-14T08:15:20Z' AND at = '2026-05-14 09:15:20.5 +01:00'", Ok(true)),
+        ("at < '2026-05-14 09:00' AND at > '2026/05/14 08:00:00 UTC' AND at > '2026-05'", Ok(true)),
+        ("at <> '2026-05-14T08:15:20.5+00:00' OR at < '2026-05-14'", Ok(false)),
+        ("local < '2026-05-14 11:00' AND day = '2026-05-14' AND clock BETWEEN '8:00' AND '10:00'", Ok(true)),
+        ("length > 'PT45S' AND length < '2m' AND length = '00:01:30' AND length > 89.5", Ok(true)),
+        ("at = 'never' OR note = '2026-05-14'", Ok(false)),
+        ("at > 'yesterday'", Err("at")),
+        ("at > '08:00:00'", Err("at")),
+        ("at > 1778746520", Err("at")),
+        ("unix > '2026-05-14'", Err("unix")),
+        ("note > '2026-05-14'", Err("note")),
+        ("local > '2026-05-14T09:00:00Z'", Err("local")),
+    ] {
+        assert_eq!(fate_in(None, condition), expected.map_err(String::from), "{condition}");
+    }
+    assert_eq!(fate_in(Some("+02:00"), "local = '2026-05-14T08:15:20Z' AND at > '2026-05-14 10:00'"), Ok(true));
+}
+
+#[test]
+fn a_value_with_several_names_is_known_by_each() {
+    let record = serde_json::json!({"src": 1, "dst": 2, "type": marked(true, ["SMSMO", "SMS_MO"])}).to_string();
+    for (condition, is_met) in [
+        ("type = 'SMSMO' AND type IN ('MOC', 'SMS_MO') AND type LIKE 'SMS_M_'", true),
+        ("type <> 'SMSMO' OR type NOT IN ('SMS_MO') OR type = 'MOC'", false),
+    ] {
+        assert_eq!(fate(only(json(Mapping::default()), condition).contents(record.as_bytes(), STAMP)), Ok(is_met));
+    }
+    for (name, is_text) in [("SMSMO", true), ("SMS_MO", true), ("MOC", false)] {
+        let fields = FieldMapping { kind: Some("type".into()), sms_values: vec![name.into()], ..Default::default() };
+        let contents = json(Mapping { fields, ..Mapping::default() }).contents(record.as_bytes(), STAMP);
+        assert_eq!(contents.calls[0].fields.unwrap().kind == tidewater_model::CallKind::Sms, is_text, "{name}");
+    }
+}
+
+#[test]
+fn the_name_of_a_type_moves_no_rows_number() {
+    let decoder = json(Mapping { dst: "to".into(), ..Mapping::default() }).for_each_in("to".into());
+    let name = format!(",\"{}\":{}", crate::TYPE_MEMBER, serde_json::json!(marked(true, ["Leg"])));
+    let rows = ["", &name].map(|name| {
+        decoder.contents(format!(r#"{{"src":1,"leg":{{"a":1{name}}},"to":[2]}}"#).as_bytes(), STAMP).calls[0].row
+    });
+    assert_eq!(rows[0], rows[1]);
+}
+
+#[test]
+fn a_kept_condition_finds_the_very_rows_that_it_left_out() {
+    let lines = Decoder::new(Mapping::default(), Encoding::csv(["type", "src", "dst"])).unwrap();
+    let each = json(Mapping { dst: "to".into(), ..Mapping::default() }).for_each_in("to".into());
+    let object = |src| format!(r#"{{"src": {src}, "dst": 9}}"#);
+    for (decoder, condition, record) in [
+        (json(Mapping::default()), "src = 1", object(2)),
+        (json(Mapping::default()), "src = 1", [2, 1, 3].map(object).join("\n")),
+        (json(Mapping::default()), "src = 1", format!("[{}]", [1, 2].map(object).join(","))),
+        (lines.clone(), "type = 'A'", "B,1,2".into()),
+        (lines, "type = 'A'", "B,1,2\nA,3,4\nB,5,6".into()),
+        (each, "\"to\" > 5", r#"{"src": 1, "to": [4, 6, 5]}"#.into()),
+    ] {
+        let calls = |it: Contents| Vec::from_iter(it.calls.iter().map(|call| (call.row, call.edge.src, call.edge.dst)));
+        let (all, decoder) = (calls(decoder.contents(record.as_bytes(), STAMP)), only(decoder, condition));
+        let rows = Selector::parse(&decoder.selector().unwrap()).unwrap().rows(record.as_bytes());
+        let mut both = calls(decoder.contents_among(record.as_bytes(), STAMP, |row| rows.left_out.contains(&row)));
+        assert!(!both.is_empty() && rows.selected.len() + rows.left_out.len() == all.len(), "{record}");
+        both.extend(calls(decoder.contents(record.as_bytes(), STAMP)));
+        both.sort_unstable();
+        assert_eq!(both, all, "{record}");
+    }
+}
+
+#[test]
 fn a_condition_that_would_be_misread_is_refused() {
     let long = ["a = 1"; 20_000].join(" OR ");
     for sql in [
@@ -55,6 +133,8 @@ fn a_condition_that_would_be_misread_is_refused() {
         r#"type = "MOC""#,
         "a = NULL",
         "a < '5'",
+        "a < '14/05/2026 08:00'",
+        "a >= '14-MAY-26'",
         "a + 1 = 2",
         "f(a)",
         "a = 1 b",

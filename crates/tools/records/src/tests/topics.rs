@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::*;
-use crate::{Contents, DurationUnit, FieldMapping, Timestamp, TopicSurvey, Verdict};
+use crate::{Contents, DurationUnit, FieldMapping, Timestamp, TopicSurvey, Verdict, marked};
 
 const SENT: u32 = 1_778_746_520;
 const STAMP: Timestamp = Timestamp { milliseconds: Some(SENT as i64 * 1000), is_trusted: false };
@@ -233,6 +233,108 @@ fn a_restarted_feed_finds_the_renaming_again_and_goes_on_with_both_names() {
     }
     let decoder = json(with_duration("secs,length", None));
     assert!(both.iter().all(|it| decoder.contents(it.as_bytes(), STAMP).calls[0].fields.unwrap().duration == 60));
+}
+
+#[test]
+fn the_first_name_that_has_a_value_is_read() {
+    let decoder = json(with_duration("secs,answer.length", None));
+    for (secs, answer, expected) in [
+        (Value::Null, json!({"length": 60}), Some(60)),
+        (json!(""), json!({"length": 60}), Some(60)),
+        (json!(marked(false, ["0"])), json!({"length": 60}), Some(60)),
+        (json!(marked(false, ["0"])), Value::Null, Some(0)),
+        (json!(0), json!({"length": 60}), Some(0)),
+        (Value::Null, Value::Null, None),
+    ] {
+        let record = call(json!({"secs": secs, "answer": answer}));
+        let fields = decoder.contents(record.as_bytes(), STAMP).calls[0].fields;
+        assert_eq!(fields.map(|it| it.duration), expected, "{record}");
+    }
+}
+
+#[test]
+fn a_number_as_bytes_is_no_handset_and_no_cell() {
+    let fields = FieldMapping { imei: Some("imei".into()), cell: Some("cell".into()), ..FieldMapping::default() };
+    let decoder = json(Mapping { fields, ..Mapping::default() });
+    let packed = crate::undecoded("0x5302990071168401");
+    for (text, is_bad) in
+        [("AA==", true), ("AUA7f2tXyQ==", true), (&packed, true), ("AAAA1", false), ("q83vEjRWeJA=", false)]
+    {
+        for name in ["imei", "cell"] {
+            let flaw = decoder.contents(call(json!({name: text})).as_bytes(), STAMP).flaw;
+            assert_eq!(flaw.as_ref().and_then(crate::Flaw::field), is_bad.then_some(name), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_number_that_was_not_sent_is_no_subscriber() {
+    let record = json!({"src": marked(false, ["0"]), "dst": 2}).to_string();
+    let read = |src: &str| json(Mapping { src: src.into(), ..Mapping::default() }).contents(record.as_bytes(), STAMP);
+    assert_eq!(read("src").flaw, Some(crate::Flaw::Missing("src".into())));
+    assert_eq!(read("src,").calls[0].edge.src, 0);
+}
+
+/// For runs of records, each with its schema and its length: how many calls of the last run would apply at once.
+fn applied_of_last(name: &str, runs: &[(Option<u32>, Value, u32)]) -> u32 {
+    let decoder = json(with_duration(name, None));
+    let (mut survey, mut sent, mut applied) = (TopicSurvey::new(&decoder), 0, 0);
+    for (schema, members, length) in runs {
+        applied = 0;
+        for _ in 0..*length {
+            sent += 1;
+            let contents = decoder.contents(call(members.clone()).as_bytes(), STAMP);
+            let mut contents = Contents { schema: *schema, sent, ..contents };
+            survey.add(&contents);
+            survey.refuse_if_moved(&mut contents);
+            applied += u32::from(survey.verdict() == Verdict::Sound && contents.flaw.is_none());
+        }
+    }
+    applied
+}
+
+#[test]
+fn a_field_that_turns_null_for_good_is_noticed() {
+    let (one, two) = (Some(1), Some(2));
+    for vacant in [Value::Null, json!(marked(false, ["0"]))] {
+        let [old, new] = [json!({"secs": 60}), json!({"secs": vacant, "length": 60})];
+        let before = |length: Value| json!({"secs": 60, "length": length});
+        for runs in [
+            vec![(one, old.clone(), 200), (two, new.clone(), 200)],
+            vec![(one, old.clone(), 200), (two, json!({"secs": vacant, "dauer": 60}), 200)],
+            vec![(one, before(vacant.clone()), 200), (one, new.clone(), 200)],
+            vec![(one, before(60.into()), 200), (one, new.clone(), 200)],
+            vec![(one, old.clone(), 200), (two, before(60_000.into()), 200), (two, new.clone(), 200)],
+            vec![(None, old.clone(), 200), (None, new.clone(), 200)],
+            vec![(two, new.clone(), 200)],
+            // Two producers, of which one has changed.
+            [(one, old.clone(), 1), (two, new.clone(), 1)].iter().cycle().take(50).cloned().collect(),
+        ] {
+            assert_eq!(applied_of_last("secs", &runs), 0, "{:?}", &runs[..runs.len().min(3)]);
+        }
+    }
+}
+
+#[test]
+fn a_run_of_missed_calls_is_no_renaming() {
+    for schema in [None, Some(1)] {
+        for (name, answered, missed) in [
+            ("a.secs", json!({"a": {"secs": 60}, "b": null}), json!({"a": null, "b": {"sip": 480}})),
+            ("a.secs", json!({"a": {"secs": 60}}), json!({"a": {"failure": {"sip": 480}}})),
+            ("secs", json!({"secs": 60, "sip": null}), json!({"secs": null, "sip": 480})),
+            ("secs", json!({"secs": 60}), json!({"cause": 19, "ring_secs": 2})),
+            ("secs", json!({"secs": 60, "duration": 64}), json!({"secs": marked(false, ["0"]), "duration": 2})),
+        ] {
+            assert_eq!(
+                applied_of_last(name, &[(schema, answered.clone(), 5), (schema, missed, 300)]),
+                300,
+                "{answered}"
+            );
+        }
+        let runs =
+            [(schema, json!({"a": null, "b": {"sip": 480}}), 300), (schema, json!({"a": {"secs": 6}, "b": null}), 5)];
+        assert_eq!([&runs[..1], &runs].map(|runs| applied_of_last("a.secs", runs)), [300, 5]);
+    }
 }
 
 #[test]
