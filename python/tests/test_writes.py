@@ -42,7 +42,8 @@ def test_a_forgotten_number_loses_its_calls_and_takes_no_late_ones(cluster: Clus
     with pytest.raises(ValueError, match="time zone"):
         client.forget(1, before=datetime.fromtimestamp(1_200, UTC).replace(tzinfo=None))
     client.forget(1, before=datetime.fromtimestamp(1_200, UTC), reason="recycled")
-    client.write([Insert(1, 5, time=1_199), Insert(6, 1, time=1_200)])
+    with pytest.warns(LateWarning, match="1 of 2 calls had no effect"):
+        assert client.write([Insert(1, 5, time=1_199), Insert(6, 1, time=1_200)]).forgotten == 1
     assert edges(client) == [(1, 4, 1, 6_000), (2, 3, 1, 600), (6, 1, 1, 1_200)]
     client.forget(1)
     assert edges(client) == [(2, 3, 1, 600)]
@@ -226,6 +227,25 @@ def test_a_refusal_after_a_lost_answer_leaves_its_batch_in_doubt(
     with pytest.raises(Refused, match="may have been saved") as refusal:
         client.write([Insert(1, 2), Insert(3, 4)])
     assert (refusal.value.saved, refusal.value.in_doubt) == (0, 2)
+
+
+def test_a_write_whose_answer_was_lost_reports_the_calls_that_it_skipped(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    (tmp_path / "monday.csv").write_text("src,dst,time\n1,2,1700000000\n3,4,1700000100\n")
+    subprocess.check_call([BINARY, "import", tmp_path / "monday.csv", "--url", cluster.urls[0]])
+    client, failures = cluster.client(), [Unreachable("lost")]
+    attempt = client._gateways._attempt
+
+    def failing(url: str, target: str, *rest: Any) -> object:
+        response = attempt(url, target, *rest)
+        if target.startswith("/v1/updates") and failures:
+            raise failures.pop()
+        return response
+
+    monkeypatch.setattr(client._gateways, "_attempt", failing)
+    written = client.write([Insert(5, 6, time=1_700_000_050), Insert(5, 7, time=1_700_000_200)], imported="skip")
+    assert (written.imported, written.repeats, failures) == (1, 0, [])
 
 
 def test_calls_that_have_already_left_the_window_are_counted(start: Callable[..., Cluster]) -> None:

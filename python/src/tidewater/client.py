@@ -64,6 +64,8 @@ class _Acknowledgement(msgspec.Struct):
     late: int = 0
     repeats: int = 0
     imported: int = 0
+    imported_repeats: int = 0
+    forgotten: int = 0
     too_late_for_rules: int = 0
 
 
@@ -194,7 +196,8 @@ class Client:
     def forget(self, *ids: int | str, before: int | datetime | None = None, reason: str | None = None) -> Written:
         """Drops subscribers' marks, activities and calls in both directions, and ignores their late calls.
 
-        With `before`, in Unix seconds or as a time that has a zone, the calls from then on stay. It needs a writer's token.
+        With `before`, in Unix seconds or as a time that has a zone, the calls from then on stay. That is `Refused` with 422
+        if the cluster cannot tell them from the earlier ones. It needs a writer's token.
         """
         if isinstance(before, datetime):
             if before.utcoffset() is None:
@@ -403,7 +406,7 @@ class Client:
     ) -> Written:
         if (source is None) != (first_seq is None):
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
-        repeats, in_spans, too_late = 0, 0, 0
+        repeats, in_spans, too_late, forgotten = 0, 0, 0, 0
         position, late, saved, sent = self._floor.cutoff, 0, 0, 0
         try:
             while size := min(BATCH_UPDATES_MAX, count - saved):
@@ -416,8 +419,12 @@ class Client:
                 position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
                 in_spans += answer.imported
                 too_late += answer.too_late_for_rules
+                forgotten += answer.forgotten
                 # Ids that the cluster has given out are repeated only by this client's own retries.
-                repeats += 0 if source is None else answer.repeats
+                if source is None:
+                    in_spans += answer.imported_repeats
+                else:
+                    repeats += answer.repeats
         except TidewaterError as error:
             error._place(saved, sent, count)
             if isinstance(error, Refused) and error.row is not None:
@@ -441,7 +448,10 @@ class Client:
                 f"{too_late} of {count} calls ended over an hour before stream time, so no rule on `recent` sees them"
             )
             warnings.warn(words, LateWarning, stacklevel=3)
-        return Written(position, repeats, late, imported=in_spans, too_late_for_rules=too_late)
+        if forgotten:
+            words = f"{forgotten} of {count} calls had no effect, since they are dated before a number's forget"
+            warnings.warn(words, LateWarning, stacklevel=3)
+        return Written(position, repeats, late, imported=in_spans, too_late_for_rules=too_late, forgotten=forgotten)
 
     def _reserve(self, count: int) -> tuple[str, int]:
         response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))

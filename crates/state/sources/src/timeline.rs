@@ -81,6 +81,11 @@ impl Timeline {
         self.streamed = self.streamed.max(Some(time).filter(|&time| time > 0));
     }
 
+    /// Takes back the time of calls that an earlier release has left waiting beyond this stream time.
+    pub fn hold_at(&mut self, stream_time: Time) {
+        self.streamed = self.streamed.min(Some(stream_time));
+    }
+
     /// Takes note of the latest of some new calls, which this file has brought, or else a stream.
     pub(super) fn note_call(&mut self, position: Position, file: Option<Source>, time: Time) {
         let Some(file) = file else { return self.streamed = self.streamed.max(Some(time)) };

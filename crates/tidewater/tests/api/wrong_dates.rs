@@ -299,7 +299,7 @@ async fn one_row_of_today_shuts_no_history_out_and_an_undo_frees_the_window() {
     send(&cluster, Way::File, 2, &[now()]).await.unwrap();
     assert!(run(&cluster, &advice(&said)).unwrap_err().contains("cannot go back"));
     run(&cluster, &["imports", "undo", "calls-2"]).unwrap();
-    follow_advice(&cluster, &said);
+    follow_advice(&cluster, &send(&cluster, Way::File, 3, &week()).await.unwrap_err());
     send(&cluster, Way::File, 3, &week()).await.unwrap();
     assert_eq!(calls_to(&cluster, 3).await, CALLS);
 }

@@ -240,7 +240,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 
     let seconds = began.elapsed().as_secs_f64();
-    println!("Imported {} rows in {seconds:.1} s, durable up to position {position}.", HumanCount(counts.sent));
+    let (forgotten, why) = (client.forgotten_calls(), "they are dated before one of their numbers was forgotten");
+    let imported = HumanCount(counts.sent.saturating_sub(forgotten));
+    println!("Imported {imported} rows in {seconds:.1} s, durable up to position {position}.");
+    if forgotten > 0 {
+        println!("{} rows were left out, because {why}.", HumanCount(forgotten));
+    }
     explain_rows_without_effect(&files, counts, &status, &rules);
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
     if arguments.wait {

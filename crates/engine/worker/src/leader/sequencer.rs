@@ -391,6 +391,10 @@ impl Sequencer {
                 judge.count_chunk(slices, new_rows(chunk, repeats), time);
             }
             self.stream_time = CrossChecked::new(judge.finish(apply).into());
+            if self.sources.timeline().lasting_time() > self.stream_time() {
+                let time = self.stream_time();
+                Arc::make_mut(&mut self.sources).timeline_mut().hold_at(time);
+            }
         }
         drop(forgotten);
         if !forgets.is_empty() {
