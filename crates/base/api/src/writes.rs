@@ -206,7 +206,11 @@ pub struct ImportedFiles {
     /// Their calls are other calls than any stream's, so they take no span.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub not_streamed: bool,
-    /// Where the spans of some of them end, since their later rows have wrong dates.
+    /// Where the spans of some of them begin, if their earliest rows do not count.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub span_starts: BTreeMap<Source, u32>,
+    /// Where they end, if their later rows have wrong dates, or their times stand for whole minutes, hours or days.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = Object)]
     pub span_ends: BTreeMap<Source, u32>,

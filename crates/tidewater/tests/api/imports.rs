@@ -314,7 +314,13 @@ pub async fn forget_provenance(cluster: &Cluster) {
     let files = client.sources(None, end).await.unwrap().into_iter().filter_map(|it| Some((it.source, it.file?)));
     let files = files.map(|(source, file)| (source, KnownFile { provenance: None, ..file })).collect();
     let position = client
-        .note_files(&ImportedFiles { based_on: u64::MAX, files, not_streamed: false, span_ends: [].into() })
+        .note_files(&ImportedFiles {
+            based_on: u64::MAX,
+            files,
+            not_streamed: false,
+            span_starts: [].into(),
+            span_ends: [].into(),
+        })
         .await
         .unwrap();
     client.sources(None, position).await.unwrap();

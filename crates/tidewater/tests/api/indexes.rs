@@ -49,6 +49,7 @@ fn false_file(source: &Source, root: Option<NodeRef>) -> ImportedFiles {
     };
     ImportedFiles {
         not_streamed: false,
+        span_starts: [].into(),
         span_ends: [].into(),
         based_on: u64::MAX,
         files: [(source.clone(), file)].into(),
@@ -87,6 +88,7 @@ async fn a_file_whose_samples_the_leader_has_forgotten_is_still_known_by_its_row
         client
             .note_files(&ImportedFiles {
                 not_streamed: false,
+                span_starts: [].into(),
                 span_ends: [].into(),
                 based_on: u64::MAX,
                 files: files.collect(),
@@ -316,8 +318,13 @@ async fn no_key_of_a_call_outlasts_it_by_more_than_a_step_in_the_store_or_by_a_w
         };
         let files = (first..first + KnownFile::PER_RECORD_MAX)
             .map(|it| (Source::new(format!("other-{it}")).unwrap(), file.clone()));
-        let others =
-            ImportedFiles { based_on: u64::MAX, files: files.collect(), not_streamed: false, span_ends: [].into() };
+        let others = ImportedFiles {
+            based_on: u64::MAX,
+            files: files.collect(),
+            not_streamed: false,
+            span_starts: [].into(),
+            span_ends: [].into(),
+        };
         cluster.client().note_files(&others).await.unwrap();
     }
     write_busy(&cluster, "later", (0..10 * 24).map(|hour| u64::from(130 * DAY) + hour * 3_600));

@@ -148,8 +148,10 @@ fn read_groups(
 /// What is said of some of the targets' files, as of the position 0.
 pub fn describe(files: BTreeMap<Source, KnownFile>, targets: &[Target], not_streamed: bool) -> ImportedFiles {
     let noted = targets.iter().filter(|target| files.contains_key(&target.source));
-    let span_ends = noted.filter_map(|target| Some((target.source.clone(), target.file.span_end()?))).collect();
-    ImportedFiles { based_on: 0, files, not_streamed, span_ends }
+    let spans = noted.filter_map(|target| Some((&target.source, target.file.summary().span?)));
+    let [span_starts, span_ends] =
+        [0, 1].map(|end| spans.clone().map(|(source, span)| (source.clone(), span[end])).collect());
+    ImportedFiles { based_on: 0, files, not_streamed, span_starts, span_ends }
 }
 
 /// Whether the targets must be compared again, now that this file has changed.

@@ -1,5 +1,7 @@
 //! One file of an import. The first reading checks every row, and later ones notice if any of them has changed.
 
+mod span;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tidewater_model::{
 };
 use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
 
+use self::span::SpanFinder;
 use super::reading::Reading;
 use super::rejects::Rejects;
 use super::released::hash_of_call;
@@ -88,6 +91,8 @@ pub struct Summary {
     pub unfinished_line: Option<Place>,
     /// The earliest and the latest.
     pub times: Option<(Time, Time)>,
+    /// The first and the last of the seconds whose calls it has.
+    pub span: Option<[Time; 2]>,
     /// How many are dated after [`Rules::plausible_until`], and the latest time of the others.
     pub future_rows: u64,
     pub latest_plausible: Time,
@@ -208,6 +213,7 @@ impl CheckedFile {
         let mut summary = Summary::default();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
+        let mut span = SpanFinder::new(rules.bounds.map(|bounds| bounds.window));
         while let Some(row) = pass.next_row()? {
             summary.unfinished_line = row.is_unfinished.then_some(row.place);
             if row.call.is_err() {
@@ -224,6 +230,9 @@ impl CheckedFile {
                     sampler.add(&row);
                     search.look(&hash, &row);
                     summary.add(&row, rules.plausible_until);
+                    if !row.is_old {
+                        span.add(call.time);
+                    }
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push((hash.version(), hash.contents()));
                     }
@@ -233,6 +242,10 @@ impl CheckedFile {
         if !summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
             batches.push((hash.version(), hash.contents()));
         }
+        summary.span = summary.times.map(|(_, latest)| {
+            let last = pass.file.end_of(summary.plausible_end().unwrap_or(latest), span.apart());
+            [span.start(latest), rules.before.map_or(last, |before| last.min(before - 1))]
+        });
         summary.lines_skipped = pass.file.lines_skipped();
         summary.convention = pass.file.convention();
         (summary.early, summary.rows_cut_off) = (pass.early, pass.rows_cut_off);
@@ -353,11 +366,9 @@ impl CheckedFile {
         self.rules.reading.following(self.summary.convention)
     }
 
-    /// Where its span ends, if that is before a few rows whose dates cannot be right. It would otherwise shut out every
-    /// live call until then.
+    /// Where its span ends, if that is before its latest row.
     pub fn span_end(&self) -> Option<Time> {
-        let Summary { rows, future_rows, latest_plausible, .. } = self.summary;
-        (future_rows > 0 && 2 * future_rows <= rows).then_some(latest_plausible)
+        self.summary.plausible_end()
     }
 
     /// What its record says of its index, unless it has no rows.
@@ -430,6 +441,12 @@ impl CheckedFile {
 }
 
 impl Summary {
+    /// Where its span ends, if that is before a few rows whose dates cannot be right. It would otherwise shut out every
+    /// live call until then.
+    fn plausible_end(&self) -> Option<Time> {
+        (self.future_rows > 0 && 2 * self.future_rows <= self.rows).then_some(self.latest_plausible)
+    }
+
     /// How many rows are calls that the cluster would count.
     pub fn counted_rows(&self) -> u64 {
         self.rows - self.self_calls - self.old_rows()

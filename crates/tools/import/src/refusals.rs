@@ -130,14 +130,14 @@ pub fn ensure_unstreamed(
     // A version that is known has had its span since its first claim.
     let is_new = |target: &&Target| known.entries.get(&target.source).is_none_or(|it| it.file.rows() != target.rows());
     let met = targets.iter().filter(is_new).filter_map(|target| {
-        let index = target.entry.file.index.filter(|index| index.latest >= first_kept)?;
-        let span = streamed.get(streamed.partition_point(|span| span[1] < index.earliest.max(first_kept)))?;
-        (span[0] <= target.file.span_end().unwrap_or(index.latest)).then_some((*span, target))
+        let [first, last] = target.file.summary().span.filter(|span| span[1] >= first_kept)?;
+        let span = streamed.get(streamed.partition_point(|span| span[1] < first.max(first_kept)))?;
+        (span[0] <= last).then_some((*span, target))
     });
     let Some((span, target)) = met.min_by_key(|(span, _)| *span) else { return Ok(()) };
     let [first, last] = span.map(date);
     let has_earlier_rows =
-        targets.iter().filter_map(|it| it.file.index()).any(|it| it.earliest.max(first_kept) < span[0]);
+        targets.iter().filter_map(|it| it.file.summary().span).any(|it| it[0].max(first_kept) < span[0]);
     let rows = match has_earlier_rows {
         true => format!("the earlier rows, with --before {first}"),
         false => "rows of other times, as a file of their own".into(),

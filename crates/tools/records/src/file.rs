@@ -159,7 +159,7 @@ impl CallFile {
     fn check_time(&mut self, row: &mut Row, time: Time) -> Result<(), Error> {
         let first_place = *self.first_place.get_or_insert(row.place);
         // Half of a time could pass for a day, and must not refuse the rows above it.
-        if row.is_unfinished && !matches!(self.first_times, FirstTimes::Real) {
+        if row.is_unfinished && !matches!(self.first_times, FirstTimes::Real { .. }) {
             return Ok(());
         }
         let check =
@@ -168,7 +168,7 @@ impl CallFile {
         let mut verdict = check(&mut self.first_times);
         let is_odd = verdict.is_err() || matches!(self.first_times, FirstTimes::Doubtful { .. });
         if is_first && is_odd && time < PLAUSIBLE_TIME_MIN && self.has_real_times() {
-            self.first_times = FirstTimes::Real;
+            self.first_times = FirstTimes::Real { grain: 1 };
             verdict = check(&mut self.first_times);
         }
         match verdict {
@@ -239,6 +239,15 @@ impl CallFile {
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.
     pub fn text(&self) -> String {
         self.rows.last_record().map(|(block, index)| block.text(index)).unwrap_or_default()
+    }
+
+    /// The last second that one of its times stands for, if it writes them only to the minute, the hour or the day. The first
+    /// row shows that, unless the others are `apart` by less: some leave out only those seconds that are 0.
+    pub fn end_of(&self, time: Time, apart: Time) -> Time {
+        match self.first_times {
+            FirstTimes::Real { grain } if apart >= grain.min(3_600) => self.mapping.time_format.end_of(time, grain),
+            _ => time,
+        }
     }
 
     /// How many lines so far were no rows: titles, comments, repeated headers and rows of empty cells.

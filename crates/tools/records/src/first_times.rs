@@ -27,7 +27,8 @@ pub(crate) enum FirstTimes {
         /// What is wrong with the first, if they are.
         flaw: Flaw,
     },
-    Real,
+    /// The first is written to so many seconds.
+    Real { grain: Time },
     /// They are a counter's, or do not matter.
     Trusted,
 }
@@ -46,7 +47,7 @@ impl FirstTimes {
             // It stands in for a time that is not known, and shows nothing.
             _ if time == 0 => false,
             Self::Unseen | Self::Doubtful { .. } => true,
-            Self::Real => time < PLAUSIBLE_TIME_MIN,
+            Self::Real { .. } => time < PLAUSIBLE_TIME_MIN,
             Self::Trusted => false,
         }
     }
@@ -61,7 +62,7 @@ impl FirstTimes {
     ) -> Result<(), Spoilt> {
         match self {
             Self::Unseen => mapping.check_time(values, true).map_err(Spoilt::File)?,
-            Self::Real => mapping.check_time(values, true).map_err(Spoilt::Row)?,
+            Self::Real { .. } => mapping.check_time(values, true).map_err(Spoilt::Row)?,
             Self::Doubtful { .. } | Self::Trusted => {}
         }
         let is_guessed =
@@ -73,7 +74,7 @@ impl FirstTimes {
         // Days have the time as a fraction, or else come again and again, and a counter does neither.
         let has_fraction = matches!(values[TIME], Value::Text(text) if text.contains(&b'.') || text.contains(&b','));
         match (&mut *self, day) {
-            (Self::Real, day) => return day.map_or(Ok(()), |(_, flaw)| Err(Spoilt::Row(flaw))),
+            (Self::Real { .. }, day) => return day.map_or(Ok(()), |(_, flaw)| Err(Spoilt::Row(flaw))),
             (_, Some((_, flaw))) if has_fraction => return Err(Spoilt::File(flaw)),
             (Self::Doubtful { last, .. }, Some((day, flaw))) if day == *last => return Err(Spoilt::File(flaw)),
             (Self::Doubtful { last, days, .. }, Some((day, _))) => {
@@ -82,7 +83,7 @@ impl FirstTimes {
             }
             (_, Some((day, flaw))) => *self = Self::Doubtful { last: day, days: [day].into(), flaw },
             (Self::Doubtful { flaw, .. }, None) if is_real => return Err(Spoilt::File(flaw.clone())),
-            (_, None) => *self = if is_real { Self::Real } else { Self::Trusted },
+            (_, None) => *self = if is_real { Self::Real { grain: mapping.time_grain(values) } } else { Self::Trusted },
         }
         Ok(())
     }

@@ -301,6 +301,21 @@ impl Mapping {
         doubt.map_or(Ok(()), |expected| Err(self.invalid_time(expected)))
     }
 
+    /// For how many seconds the time of a good row stands, as far as its form shows.
+    pub(crate) fn time_grain(&self, values: [Value<'_>; FIELDS]) -> Time {
+        const DAY: i64 = crate::time::DAY_SECONDS;
+        let text = match values[TIME] {
+            // That is how a column of dates is read.
+            Value::Timestamp { seconds, is_utc: Some(false) } if seconds % DAY == 0 => return DAY as Time,
+            Value::Timestamp { .. } | Value::Missing => return 1,
+            time => time.as_text().unwrap_or_default(),
+        };
+        match values[DATE].as_text().filter(|_| self.date.is_some()) {
+            Some(date) => self.time_format.grain_of(&format!("{date} {text}")),
+            None => self.time_format.grain_of(&text),
+        }
+    }
+
     /// The whole part of the time, if that is a number and matters.
     pub(crate) fn time_count(&self, values: [Value<'_>; FIELDS]) -> Option<i128> {
         match values[3] {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use chrono::format::{Fixed, Item, Parsed, StrftimeItems, parse, parse_and_remainder};
+use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems, parse, parse_and_remainder};
 use chrono::{DateTime, NaiveDate, NaiveTime};
 use tidewater_model::Time;
 
@@ -173,6 +173,17 @@ impl TimePattern {
         (digits.len() + 1 == self.width && whole_number(digits.as_bytes()).is_some()).then(|| format!("0{digits}"))
     }
 
+    /// The seconds of its smallest unit.
+    fn grain(&self) -> Time {
+        let grain = |item: &Item<'_>| match item {
+            Item::Numeric(Numeric::Second | Numeric::Timestamp, _) | Item::Fixed(Fixed::RFC2822 | Fixed::RFC3339) => 1,
+            Item::Numeric(Numeric::Minute, _) => 60,
+            Item::Numeric(Numeric::Hour | Numeric::Hour12, _) => 3_600,
+            _ => DAY_SECONDS as Time,
+        };
+        self.items.iter().map(grain).min().unwrap_or(1)
+    }
+
     fn read(&self, text: &str) -> Option<Clock> {
         let mut parsed = Parsed::new();
         // The library would pass over a zone's abbreviation.
@@ -229,6 +240,29 @@ impl TimeFormat {
             Some(count) if self.pattern.is_none() => self.count(count.into()),
             _ => self.parse_text(edition, str::from_utf8(text).map_err(|_| self.expected())?),
         }
+    }
+
+    /// For how many seconds a time stands that is written like this one.
+    pub(crate) fn grain_of(&self, text: &str) -> Time {
+        match (&self.pattern, whole_number(text.as_bytes()).and(self.unit)) {
+            (Some(pattern), _) => pattern.grain(),
+            (_, Some(TimeUnit::Minutes)) => 60,
+            (_, Some(TimeUnit::Hours)) => 3_600,
+            (_, Some(TimeUnit::Days | TimeUnit::SpreadsheetDays)) => DAY_SECONDS as Time,
+            _ => {
+                let plain = without_decoration(text);
+                USUAL_PATTERNS.iter().find(|pattern| pattern.read(&plain).is_some()).map_or(1, TimePattern::grain)
+            }
+        }
+    }
+
+    /// The last of the seconds for which a time with this grain stands. A day on which the clocks change is longer or shorter.
+    pub(crate) fn end_of(&self, time: Time, grain: Time) -> Time {
+        let day = i64::from(time) / DAY_SECONDS;
+        let own_day = [day, day + 1].into_iter().find(|day| self.local(day * DAY_SECONDS) == Ok(time));
+        let next =
+            own_day.filter(|_| i64::from(grain) == DAY_SECONDS).and_then(|it| self.local((it + 1) * DAY_SECONDS).ok());
+        next.unwrap_or(time.saturating_add(grain)) - 1
     }
 
     /// Reads a date and a time of day as one text, with a space between them.

@@ -23,6 +23,8 @@ use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, expi
 use crate::writes::{UnsentNodes, Writes};
 
 const CHECKS_AT_ONCE: usize = 8;
+/// No time stands for more seconds.
+const LONGEST_DAY: Time = 25 * 3600;
 
 /// Begin an import
 ///
@@ -170,7 +172,7 @@ pub(super) struct CheckedFiles {
 pub(super) async fn check_files(
     cluster: &Cluster,
     caller: &Caller,
-    ImportedFiles { mut files, not_streamed, span_ends, .. }: ImportedFiles,
+    ImportedFiles { mut files, not_streamed, span_starts, span_ends, .. }: ImportedFiles,
 ) -> Result<CheckedFiles, Refusal> {
     files.values_mut().filter(|file| file.index.is_none()).for_each(KnownFile::forget_index);
     if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
@@ -197,8 +199,8 @@ pub(super) async fn check_files(
     }
     let spans = Vec::from_iter(supplying.filter_map(|(source, file)| {
         let index = file.index?;
-        let last = span_ends.get(source).map_or(index.latest, |&end| end.min(index.latest));
-        let first = index.earliest.max(first_kept);
+        let last = span_ends.get(source).map_or(index.latest, |&end| end.min(index.latest.saturating_add(LONGEST_DAY)));
+        let first = index.earliest.max(first_kept).max(span_starts.get(source).copied().unwrap_or(0));
         (first <= last).then(|| (source.clone(), [first, last]))
     }));
     let has_new_file = files.keys().any(|source| known.get(source).is_none_or(|old| old.file.is_undone()));

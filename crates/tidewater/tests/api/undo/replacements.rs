@@ -243,7 +243,13 @@ async fn no_call_is_skipped_for_a_file_that_has_rows_left_to_claim() {
     file.versions.push(tidewater_model::FileVersion { rows: 50, hash: [1, 2] });
     file.index.as_mut().unwrap().latest = monday[49].2;
     let files = [(source.clone(), file)].into();
-    let noted = tidewater_client::ImportedFiles { based_on, files, not_streamed: false, span_ends: BTreeMap::new() };
+    let noted = tidewater_client::ImportedFiles {
+        based_on,
+        files,
+        not_streamed: false,
+        span_starts: [].into(),
+        span_ends: BTreeMap::new(),
+    };
     client.note_files(&noted).await.unwrap();
     let unfinished_below = async || client.import_spans(0).await.unwrap().files[0].unfinished_below;
     assert_eq!(unfinished_below().await, Some(50));
@@ -254,6 +260,31 @@ async fn no_call_is_skipped_for_a_file_that_has_rows_left_to_claim() {
     client.close(source, unfinished_below().await.unwrap()).await.unwrap();
     assert_eq!(unfinished_below().await, None);
     assert_eq!(stream(&cluster, "switch", &monday[40..], Imported::Skip).await, Ok(10));
+}
+
+#[tokio::test]
+async fn a_span_has_all_the_seconds_that_a_files_times_stand_for_and_none_of_a_stray_row() {
+    let options = ["--workers=1", "--window=7d", "--until=2020-10-26T12:00:00Z"];
+    let (hour, day) = (1_603_540_800, 1_603_576_800);
+    for cluster in [start(&options).await, start(&[&options[..], &["--take-old-calls=false"]].concat()).await] {
+        for (number, (times, option, span)) in [
+            (["2000-01-01 01:00:00", "2020-10-24 14:00:00"], "--finished", [hour, hour]),
+            (["2020-10-24 14:01", "2020-10-24 14:02"], "--finished", [hour + 60, hour + 179]),
+            (["2020-10-24 14:04", "2020-10-24 14:04:10"], "--finished", [hour + 240, hour + 250]),
+            (["2020-10-24 14:05", "2020-10-24 14:06"], "--before=1603541190", [hour + 300, hour + 389]),
+            // The clocks went back on that day.
+            (["2020-10-25", "2020-10-25"], "--finished", [day, day + 25 * 3_600 - 1]),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let (name, rows) = (number.to_string(), times.map(|time| format!("{number},9,{time}\n")).concat());
+            fs::write(cluster.dir().join(&name), format!("src,dst,time\n{rows}")).unwrap();
+            run(&cluster, &["import", &name, "--time-zone=Europe/Berlin", option]).unwrap();
+            let spans = cluster.client().import_spans(0).await.unwrap().files;
+            assert_eq!(spans.iter().find(|it| it.name == name).map(|it| [it.first, it.last]), Some(span));
+        }
+    }
 }
 
 /// What a cluster should have: each day's file by its path, and the calls of streams.
