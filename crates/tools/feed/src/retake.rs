@@ -4,7 +4,7 @@
 //! its [stretch](crate::stretches) left it out, and none that has been tried on it since has selected it. A record that has
 //! a dead letter is left to that, since it may not even have been readable then.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::ops::{Range, RangeInclusive};
 
 use rdkafka::message::OwnedMessage;
@@ -76,8 +76,8 @@ impl<'a> Retaker<'a> {
         let (mut letters, mut kin) = (BTreeMap::new(), BTreeMap::new());
         for origin @ Origin { name, cluster, partition, id_source, .. } in &origins {
             let Some(cluster) = cluster.filter(|_| *name == feed.source) else { continue };
-            if !kin.contains_key(&cluster) {
-                kin.insert(cluster, ledger.was_fed_as(cluster).await?);
+            if let btree_map::Entry::Vacant(place) = kin.entry(cluster) {
+                place.insert(ledger.was_fed_as(cluster).await?);
             }
             let look = id_source.as_ref().and_then(look_of);
             for offset in origin.offsets().filter(|_| kin[&cluster]) {
@@ -98,10 +98,10 @@ impl<'a> Retaker<'a> {
         segment: &Segment,
     ) -> Result<Retaken, Error> {
         for &key in segment.later.iter().chain([&segment.first]) {
-            if !self.earlier.contains_key(&key) {
+            if let btree_map::Entry::Vacant(place) = self.earlier.entry(key) {
                 let text = Register::read(ledger).await?.text(key).ok_or_else(|| "the cluster lacks it".to_owned());
                 let unread = |why| Error::Stuck(format!("an earlier --where of this source cannot be read: {why}"));
-                self.earlier.insert(key, text.and_then(|text| Sieve::parse(&text)).map_err(unread)?);
+                place.insert(text.and_then(|text| Sieve::parse(&text)).map_err(unread)?);
             }
         }
         let (Range { start, end }, source) = (segment.offsets.clone(), ids_of(ledger, partition, segment)?);
