@@ -10,13 +10,13 @@ mod transfer;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::{ClientConfigKey, RetryConfig};
 use tidewater_host::Store;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::bucket::Bucket;
 use self::credentials::CredentialsFile;
@@ -101,6 +101,11 @@ fn is_yes(word: &str) -> bool {
     ["1", "true", "on", "yes", "y"].contains(&&*word.to_ascii_lowercase())
 }
 
+/// A call on a share that hangs keeps its thread, also once it is given up. So these calls have threads of their own,
+/// and cannot use up those on which a node parses batches or writes its own disk.
+static FOLDERS: LazyLock<std::io::Result<Runtime>> =
+    LazyLock::new(|| Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_time().build());
+
 /// Opens the store that a cluster shares.
 ///
 /// ```
@@ -116,7 +121,10 @@ fn is_yes(word: &str) -> bool {
 /// ```
 pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
     match spec {
-        StoreSpec::Folder(folder) => local(folder, true, STORE_MARGIN, runtime),
+        StoreSpec::Folder(folder) => {
+            let own = FOLDERS.as_ref().map_err(|error| OpenError::new("threads for the store", error))?;
+            local(folder, true, STORE_MARGIN, own.handle())
+        }
         StoreSpec::S3 { bucket, prefix, endpoints } => {
             Ok(Arc::new(Objects::over(s3(bucket, prefix, endpoints)?, None, runtime)))
         }

@@ -316,6 +316,8 @@ pub const AUDIT_COUNT_PERIOD: Duration = Duration::from_secs(10);
 pub const AUDIT_COUNTS_MAX: usize = 1024;
 /// The same for requests that were refused for want of a token.
 pub const AUDIT_STRANGER_COUNTS_MAX: usize = 128;
+/// How many notes on marks are written at once. Each keeps a thread for as long as the disk hangs.
+pub const AUDIT_NOTES_AT_ONCE: usize = 64;
 /// How long a request waits for its line, and after how long one write counts as a stall.
 pub const AUDIT_WRITE_LIMIT: Duration = Duration::from_secs(10);
 

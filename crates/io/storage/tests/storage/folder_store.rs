@@ -1,5 +1,7 @@
 //! The store and the cache in a folder.
 
+use std::time::Duration;
+
 use tidewater_host::StoreError;
 use tidewater_storage::{StoreSpec, open_cache, open_store};
 use tokio::runtime::Handle;
@@ -11,6 +13,22 @@ use crate::servers::until;
 async fn conforms() {
     let folder = tempfile::tempdir().unwrap();
     any_store::conforms(open_store(&StoreSpec::Folder(folder.path().join("new")), &Handle::current()).unwrap()).await;
+}
+
+#[test]
+fn calls_on_a_folder_that_hangs_take_none_of_the_nodes_threads() {
+    let folder = tempfile::tempdir().unwrap();
+    // Opening a pipe hangs until it has a writer.
+    let pipe = folder.path().join("hung");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let node = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+    let store = open_store(&StoreSpec::Folder(folder.path().into()), node.handle()).unwrap();
+    let other_work = node.block_on(async {
+        tokio::time::timeout(Duration::from_secs(1), store.get("hung")).await.unwrap_err();
+        tokio::time::timeout(Duration::from_secs(60), tokio::task::spawn_blocking(|| ())).await
+    });
+    let _writer = std::fs::File::options().read(true).write(true).open(pipe).unwrap();
+    other_work.unwrap().unwrap();
 }
 
 #[tokio::test]

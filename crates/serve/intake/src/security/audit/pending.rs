@@ -13,16 +13,18 @@ use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::file::{SyncFile, sync_if_possible, sync_name};
 use super::marks::PendingMarks;
-use crate::limits::AUDIT_WRITE_LIMIT;
+use crate::limits::{AUDIT_NOTES_AT_ONCE, AUDIT_WRITE_LIMIT};
 use crate::security::private_file::open_private;
 
 /// The notes for a pipe that has no folder of its own, such as `/dev/stdout`, are named for this, in the working directory.
@@ -33,6 +35,7 @@ pub(super) struct PendingNotes {
     audit_file: PathBuf,
     folder: PathBuf,
     sync: SyncFile,
+    writers: Arc<Semaphore>,
     _lock: File,
 }
 
@@ -77,7 +80,8 @@ impl PendingNotes {
             match lock.try_lock() {
                 Ok(()) => {
                     folder.ancestors().take(2).for_each(sync_name);
-                    return Ok(Some(Self { audit_file, folder, sync, _lock: lock }));
+                    let writers = Arc::new(Semaphore::new(AUDIT_NOTES_AT_ONCE));
+                    return Ok(Some(Self { audit_file, folder, sync, writers, _lock: lock }));
                 }
                 Err(TryLockError::WouldBlock) => number += 1,
                 Err(TryLockError::Error(error)) => return Err(error),
@@ -130,7 +134,7 @@ impl PendingNotes {
     pub async fn add(&self, marks: &PendingMarks) -> io::Result<NewNote> {
         let (path, mut text) = (self.folder.join(marks.sent.request()), serde_json::to_vec(marks)?);
         let (audit_file, sync) = (self.audit_file.clone(), self.sync);
-        let write = move || {
+        let mut write = move || {
             if let Ok(about) = audit_file.metadata() {
                 text.push(b'\n');
                 serde_json::to_writer(&mut text, &FileEnd { inode: about.ino(), length: about.len() })?;
@@ -142,7 +146,11 @@ impl PendingNotes {
             sync_name(&path);
             Ok(note)
         };
-        timeout(AUDIT_WRITE_LIMIT, spawn_blocking(write)).await??
+        let writing = async {
+            let turn = Arc::clone(&self.writers).acquire_owned().await.expect("it is never closed");
+            spawn_blocking(move || (write(), turn).0).await
+        };
+        timeout(AUDIT_WRITE_LIMIT, writing).await??
     }
 
     pub async fn remove(&self, settled: &[PendingMarks]) {
@@ -177,4 +185,37 @@ fn settle(path: &Path, ends: &[FileEnd], owed: &mut BTreeMap<String, PendingMark
         }
     }
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use futures::FutureExt;
+    use tidewater_model::{Batch, Change, Source};
+
+    use super::*;
+    use crate::security::audit::SentMarks;
+
+    static DISK: RwLock<()> = RwLock::new(());
+
+    #[test]
+    fn notes_that_were_given_up_on_a_disk_that_hangs_leave_threads_for_other_work() {
+        let (folder, mut builder) = (tempfile::tempdir().unwrap(), tokio::runtime::Builder::new_current_thread());
+        let runtime = builder.enable_all().max_blocking_threads(AUDIT_NOTES_AT_ONCE + 1).build().unwrap();
+        let audit_file = folder.path().join("audit");
+        fs::write(&audit_file, "").unwrap();
+        let notes = PendingNotes::open(&audit_file, |_| DISK.read().map(drop).or(Ok(()))).unwrap().unwrap();
+        let flag = Batch::numbered(Source::new("desk").unwrap(), 0, [Change::Flag(1)]);
+        let _hung = DISK.write().unwrap();
+        let other_work = runtime.block_on(async {
+            for _ in 0..2 * AUDIT_NOTES_AT_ONCE {
+                let sent = SentMarks::of(&flag, None).unwrap().unwrap();
+                assert!(notes.add(&PendingMarks::new(None, [0; 4].into(), sent, b"", 0)).now_or_never().is_none());
+                tokio::task::yield_now().await;
+            }
+            timeout(6 * AUDIT_WRITE_LIMIT, spawn_blocking(|| ())).await
+        });
+        other_work.unwrap().unwrap();
+    }
 }
