@@ -229,6 +229,22 @@ async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound()
     assert!(fs::read(case).unwrap() == sound[0], "the restore has left a case that does not match its id");
 }
 
+#[tokio::test]
+async fn an_index_that_the_store_has_lost_stays_in_the_backup() {
+    let cluster = start(&OPTIONS).await;
+    fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,70\n").unwrap();
+    run(&cluster, &["import", "--not-streamed", "calls"]).unwrap();
+    nightly(&cluster).unwrap();
+    let index = files(&cluster.dir().join("data/store/indexes")).remove(0);
+    let only_copy = [fs::read(&index).unwrap()];
+    fs::remove_file(index).unwrap();
+    for _ in 0..2 {
+        nightly(&cluster).unwrap();
+    }
+    let restored = start_restored(&cluster, "backup", &OPTIONS).await;
+    assert_eq!(found_in(&restored.dir().join("data/store/indexes"), &only_copy), [true]);
+}
+
 /// Restores a backup into a cluster that uses this one's place for snapshots and cases.
 async fn restore_into_same_place(cluster: &Cluster, backup: &str) {
     let settings = cluster.dir().join("same-place.toml");

@@ -26,7 +26,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_command::connection::Connection;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_model::{Omission, Position, Record, Time};
 use tidewater_past::SavedFile;
 use tidewater_protocol::control::{
     BackupsBegun, Choices, Declaration, Held, HoldAnswer, Inheritance, PAST_MARKS, PAST_PREFIX, StoredRules,
@@ -43,7 +43,7 @@ use self::disputed::fall_back_on_disputed;
 use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin, is_trimmed};
 use self::succession::{
-    ADVICE, better_copy, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots,
+    ADVICE, better_copy, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_indexes, lost_snapshots,
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -234,6 +234,10 @@ impl<O: Origin> Draft<'_, O> {
         let keep_index = async |name: &str, object| self.put_better(&index_name(name), object, old).await;
         if !self.origin.copy_indexes(keep_index).await? {
             unread_folders.push(index_name(""));
+        } else {
+            for old in old {
+                self.keep_lost_indexes(old, settings.window).await?;
+            }
         }
         if !self.copy_past(plan, old).await? {
             unread_folders.push(PAST_PREFIX.into());
@@ -391,6 +395,16 @@ impl<O: Origin> Draft<'_, O> {
                  keep them too, until you copy all of {}/{PAST_PREFIX} in {} to that place.",
                 self.run, self.archive.place
             );
+        }
+        Ok(())
+    }
+
+    async fn keep_lost_indexes(&self, old: &Manifest, window: Option<Time>) -> Result<()> {
+        let lost = lost_indexes(old, &self.objects.borrow(), window);
+        for name in lost {
+            let object = self.archive.get(old, name).await;
+            self.put(name, object.with_context(|| format!("the old backup's indexes cannot be kept; {ADVICE}"))?)
+                .await?;
         }
         Ok(())
     }

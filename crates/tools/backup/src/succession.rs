@@ -10,11 +10,11 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::{Digest, checksum};
-use tidewater_model::{IndexNode, IndexSegment};
+use tidewater_model::{IndexNode, IndexSegment, NodeRef, Time, Window};
 use tidewater_past::case;
 use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 
-use super::archive::{Archive, Manifest, Occupant};
+use super::archive::{Archive, Manifest, Occupant, index_name};
 use super::origin::{Origin, is_trimmed};
 use super::{Finished, Plan, run_name};
 
@@ -79,6 +79,18 @@ pub fn lost_snapshots<'a>(old: &'a Manifest, new: &BTreeMap<String, Digest>) -> 
     let is_same_place = !left.is_empty() && !gone.iter().any(|name| is_in(PAST_MARKS, name));
     gone.retain(|name| !is_same_place && !is_in(case::FOLDER, name));
     gone
+}
+
+/// The old backup's objects of indexes that the `new` objects lack, though their calls may still be in the window.
+///
+/// The store may have lost them. Those of a file that has been undone are among them, and a restored cluster deletes those.
+pub fn lost_indexes<'a>(old: &'a Manifest, new: &BTreeMap<String, Digest>, window: Option<Time>) -> Vec<&'a String> {
+    let folder = index_name("");
+    let latest = |name: &String| NodeRef::latest_in_name(name.strip_prefix(&folder)?);
+    let stream_time = new.keys().chain(old.objects.keys()).filter_map(latest).max();
+    let expired = window.zip(stream_time).and_then(|(length, time)| Window::new(length).latest_expired(time));
+    let has_left = |name| latest(name).is_some_and(|time| Some(time) <= expired);
+    old.objects.keys().filter(|name| name.starts_with(&folder) && !new.contains_key(*name) && !has_left(name)).collect()
 }
 
 /// Refuses unless the cluster's log has gone on from the old backup's. The same identity does not show that.
