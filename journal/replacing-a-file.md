@@ -37,4 +37,11 @@ An importer that finds a file changed at the swap compares again, and stages aga
 
 Rows that had left the window were not compared, and their indexes were deleted. But an undo can take stream time back. The *settled time* is the latest time of any stream's call or any file that can no longer be undone, and indexes, spans and comparisons now go by that.
 
-To compare everything since the settled time would have made a replay of a year's files read every earlier file's ids for each new one, and refuse ids that are used again a month later. So an import lowers its horizon only as far as its own earliest row. The cost is that indexes stay for up to `undo_for` longer.
+To compare everything since the settled time would have made a replay of a year's files read every earlier file's ids for each new one, and refuse ids that are used again a month later. So an import lowers its horizon only as far as its own span. The cost is that indexes stay for up to `undo_for` longer.
+
+The leader keeps the runs of only the latest 1,000 files, and earlier releases have deleted theirs. The first version refused any file that met one of those, and a tester showed that one late row then shut a good file out of a long replay. Now a missing index refuses a file only if a single file has ended its times. If two wrong files have, and an index is missing too, an overlap can still count twice after their undo.
+
+## What else testers found
+
+- A new file inherited the rows of a file that it began with, though that one had left them out for the file being replaced. It now inherits nothing from a file that relies on an undone one, and its rows are compared one by one. `a_file_inherits_no_row_that_was_left_out_for_the_one_that_it_replaces` shows it.
+- The guard against stray dates went by the old file's stream time, so one overlooked row emptied a replay. `a_stray_date_in_a_replacement_is_judged_without_the_old_file` shows it.

@@ -18,6 +18,9 @@ def test_a_file_is_listed_and_undone_and_the_next_read_lacks_it(cluster: Cluster
         assert (file.name, file.rows, file.times, file.obstacle) == ("calls #1?.csv", 2, (60, 70), None)
         with pytest.raises(tidewater.Refused, match="no imported file"):
             client.undo_import(file.name, "another.csv")
+        with pytest.raises(tidewater.Refused, match=file.source):
+            client.undo_import(str(tmp_path / "elsewhere" / file.name))
         position = client.undo_import(file.name)
+        assert client.undo_import(f"{tmp_path}/./{file.name}") == position
         assert [row[0] for row in client.query("SELECT id FROM subscribers").rows] == [9]
         assert client.imports()[0].undone_at == client.undo_import(file.source) == position

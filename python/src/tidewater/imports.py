@@ -47,7 +47,9 @@ def undo_files(gateways: Gateways, name: str, others: tuple[str, ...], accept_lo
     """Returns the position from which results lack these files."""
 
     def post(**options: object) -> int:
-        body = msgspec.json.encode({"with": [_canonical(other) for other in others], "accept_loss": accept_loss, **options})
+        body = msgspec.json.encode(
+            {"with": [_canonical(other) for other in others], "accept_loss": accept_loss, **options}
+        )
         answer = gateways.request(f"/v1/imports/{quote(_canonical(name), safe='')}/undo", {}, body)
         return msgspec.json.decode(answer.data, type=_Files).position
 

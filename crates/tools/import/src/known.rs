@@ -4,11 +4,12 @@
 //! path, and begins with all of the latest one. Any other is a new file, whose rows are compared with those of the rest. If
 //! it begins with all of another file it *inherits* those rows: it leaves them out, and an undo of it leaves them in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
+use itertools::Itertools;
 use tidewater_client::{Client, SourceStatus};
 use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, Provenance, RowClaim, Source, Time};
 
@@ -187,7 +188,10 @@ impl Target {
             None => other.applied,
         };
         let others = entries.iter().filter(|(source, other)| {
-            **source != self.source && other.file.rows() < self.rows() && self.begins_with(other)
+            **source != self.source
+                && other.file.rows() < self.rows()
+                && self.begins_with(other)
+                && !may_lack_rows(entries, source)
         });
         let longest = others.map(|(source, other)| (rows_of(source, other), source, other)).max_by_key(|it| it.0);
         let claimed = self.entry.claimed();
@@ -269,6 +273,11 @@ impl KnownFiles {
     pub fn holders(&self, expired: Option<Time>) -> impl Iterator<Item = (&Source, &Entry)> {
         let is_in_window = move |entry: &Entry| entry.file.index.is_some_and(|index| Some(index.latest) > expired);
         self.entries.iter().filter(move |(_, entry)| is_in_window(entry) && entry.claimed() > 0)
+    }
+
+    /// The time of each file's latest row, the greatest first.
+    pub fn latest_times(&self) -> impl Iterator<Item = Time> {
+        self.files().filter_map(|file| file.index).map(|index| index.latest).sorted_unstable().rev()
     }
 
     /// Whether the file has rows that nobody has claimed for it.
@@ -360,6 +369,20 @@ impl KnownFiles {
         }
         Ok(targets)
     }
+}
+
+/// Whether a file has left rows out for one that is undone, or for one that may lack them in turn.
+fn may_lack_rows(entries: &BTreeMap<Source, Entry>, source: &Source) -> bool {
+    let (mut ahead, mut seen) = (vec![source], BTreeSet::from([source]));
+    while let Some(source) = ahead.pop() {
+        let Some(Entry { file, .. }) = entries.get(source).filter(|it| !it.file.is_undone()) else { return true };
+        let Some(provenance) = &file.provenance else { continue };
+        if provenance.leans_on_unlisted && entries.values().any(|it| it.file.is_undone()) {
+            return true;
+        }
+        ahead.extend(provenance.leans_on.iter().filter(|other| seen.insert(*other)));
+    }
+    false
 }
 
 /// That of a file with this first version, or how it begins if the file has replaced another.

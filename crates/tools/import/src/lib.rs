@@ -194,8 +194,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         let probes = Probes::of(known.files());
         let mut early = describe_early(&files, rules.bounds);
-        if let Some(bounds) = rules.bounds
-            && let Some(end) = block_in_place(|| dates::end_before_strays(&files, bounds, status.edges))?
+        let remaining = match rules.bounds {
+            Some(bounds) if replaced.is_some() => {
+                Some(Replacement::time_without(&client, &known, bounds, status.edges).await?)
+            }
+            bounds => bounds.zip(Some(status.edges)),
+        };
+        if let Some((bounds, edges)) = remaining
+            && let Some(end) = block_in_place(|| dates::end_before_strays(&files, bounds, edges))?
         {
             let end_replay = |rules: &mut Rules| rules.bounds = Some(Bounds { until: end, lead: 0, ..bounds });
             files = block_in_place(|| for_each(files, |file| file.check_again(end_replay, &probes)))?;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use tidewater_client::{Client, Error, ListedImport};
-use tidewater_model::{FileVersion, KnownFile, Position, RowClaim, Source};
+use tidewater_model::{Bounds, FileVersion, KnownFile, Position, RowClaim, Source};
 
 use super::claims::{self, Counts, Terms};
 use super::compare::SharedRows;
@@ -233,6 +233,21 @@ impl Replacement {
             });
         }
         known
+    }
+
+    /// A cluster's `bounds` and about its `edges`, if of its files it had only those that are `known`.
+    pub async fn time_without(
+        client: &Client,
+        known: &KnownFiles,
+        bounds: Bounds,
+        edges: u64,
+    ) -> Result<(Bounds, u64)> {
+        let streamed = client.import_spans(0).await?.streamed.last().map(|span| span[1]);
+        let stream_time = known.latest_times().next().max(streamed).unwrap_or(0).min(bounds.stream_time);
+        let rows = known.holders(bounds.window.latest_expired(stream_time)).map(|(_, entry)| entry.applied).sum();
+        // Streams have brought an unknown share of the edges.
+        let edges = if streamed.is_some() { edges.max(rows) } else { rows };
+        Ok((Bounds { stream_time, ..bounds }, edges))
     }
 
     /// For new files that the cluster has already.

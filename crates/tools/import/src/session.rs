@@ -260,12 +260,14 @@ impl Session {
         let expired_now = expired_by(status.stream_time);
         let unfinished = self.files.iter().filter(|file| !self.known.has_applied(file));
         let mut expired = expired_now;
-        if let Some(earliest) = unfinished.filter_map(CheckedFile::index).map(|index| index.earliest).min()
+        if let Some(earliest) = unfinished.filter_map(|file| file.summary().span).map(|[first, _]| first).min()
             && Some(earliest) <= expired_now
         {
             // A file with wrong dates may be all that has ended these rows, and that file may yet be undone.
-            let for_good = expired_by(self.client.imports().await?.settled_time);
-            expired = for_good.max(earliest.checked_sub(1)).min(expired_now);
+            let settled = self.client.imports().await?.settled_time;
+            // That doubt is worth a refusal only if one file alone has ended them.
+            let confirmed = self.known.latest_times().nth(1).filter(|_| self.tried.lacks_old_index);
+            expired = expired_by(settled.max(confirmed.unwrap_or(0))).max(earliest.checked_sub(1)).min(expired_now);
         }
         Ok(Horizon { window: status.window_s, expired, expired_now })
     }
@@ -418,6 +420,10 @@ impl Session {
         let entry = self.known.entries.get(source).context("an index is read only of a known file")?;
         let now = KnownFiles::read_under(&self.client, source.clone(), 0).await?;
         if now.changed_since(&self.known).next().is_some() || self.read_horizon().await?.expired > self.horizon.expired
+        {
+            return Ok(());
+        }
+        if self.horizon.expired < self.horizon.expired_now && !std::mem::replace(&mut self.tried.lacks_old_index, true)
         {
             return Ok(());
         }

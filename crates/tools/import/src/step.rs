@@ -26,6 +26,8 @@ pub struct Tried {
     pub reindexed: BTreeSet<Source>,
     /// The unfinished imports that have been waited for in vain, with how far they had come.
     pub silent: BTreeSet<(Source, u64)>,
+    /// Whether an index has been missed while rows that have left the window were compared.
+    pub lacks_old_index: bool,
     /// Whether other imports have gone first for long enough.
     pub has_waited_enough: bool,
 }

@@ -287,6 +287,38 @@ async fn a_span_has_all_the_seconds_that_a_files_times_stand_for_and_none_of_a_s
     }
 }
 
+#[tokio::test]
+async fn a_file_inherits_no_row_that_was_left_out_for_the_one_that_it_replaces() {
+    let cluster = start(&["--workers=1"]).await;
+    import(&cluster, "morning", &calls(0, 0..15, 0), &[]).unwrap();
+    import(&cluster, "day", &calls(0, 5..25, 0), &["--same-calls"]).unwrap();
+    let said = import(&cluster, "day", &calls(0, 5..30, 0), &["--replaces=morning", "--accept-loss"]).unwrap_err();
+    assert!(said.contains("edit of day") && said.contains("Give --replaces"), "{said}");
+    run(&cluster, &["import", "day", "--replaces=morning", "--replaces=day"]).unwrap();
+    assert_graph(&cluster, &[&calls(0, 5..30, 0)]).await;
+}
+
+#[tokio::test]
+async fn a_stray_date_in_a_replacement_is_judged_without_the_old_file() {
+    let cluster = start(&["--workers=1", "--window=7d"]).await;
+    import(&cluster, "first", &calls(0, 0..200, 0), &["--wait"]).unwrap();
+    import(&cluster, "second", &calls(62, 0..200, 0), &["--wait"]).unwrap();
+    let mended = [calls(1, 0..199, 0), calls(62, 199..200, 0)].concat();
+    assert!(import(&cluster, "mended", &mended, &["--replaces=second"]).unwrap_err().contains("would end every call"));
+}
+
+#[tokio::test]
+async fn a_lost_index_of_ended_calls_refuses_a_file_only_if_one_file_alone_has_ended_them() {
+    let cluster = start(&REPLAY).await;
+    import(&cluster, "first", &calls(0, 0..50, 0), &[]).unwrap();
+    stored(&cluster, "/indexes/").iter().for_each(|node| fs::remove_file(node).unwrap());
+    import(&cluster, "second", &calls(20, 0..50, 0), &["--wait"]).unwrap();
+    import(&cluster, "with-a-late-row", &[calls(0, 7..8, 1), calls(20, 0..9, 1)].concat(), &[]).unwrap();
+    import(&cluster, "late", &calls(0, 10..19, 1), &[]).unwrap();
+    run(&cluster, &["imports", "undo", "with-a-late-row"]).unwrap();
+    assert!(import(&cluster, "later", &calls(0, 20..29, 1), &[]).unwrap_err().contains("--reindex"));
+}
+
 /// What a cluster should have: each day's file by its path, and the calls of streams.
 #[derive(Clone, Default)]
 struct Model {
