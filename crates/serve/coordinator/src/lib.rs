@@ -48,7 +48,7 @@ use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Appends;
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Address, Host, LogError, Service, Watched, race};
+use tidewater_host::{Address, Host, LogError, PerLog, Service, Watched, race};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Record, Time};
 use tidewater_protocol::control::{
@@ -240,6 +240,12 @@ impl Coordinator {
     pub fn vitals(&self) -> impl Fn() -> CoordinatorVitals + use<> {
         let (state, address) = (Arc::clone(&self.state), self.config.address.clone());
         move || state.vitals(&address)
+    }
+
+    /// Gives a way to ask how far the committed control records let each log be trimmed, in the voters' own positions.
+    pub fn trim_limits(&self) -> impl Fn() -> PerLog<u64> + use<> {
+        let state = Arc::clone(&self.state);
+        move || state.trim_limits()
     }
 
     /// Coordinates until it meets something that only an operator can mend.

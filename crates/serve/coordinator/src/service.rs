@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, is_free_of};
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Address, Host, LogName, Service, Watched};
-use tidewater_model::ClusterId;
+use tidewater_host::{Address, Host, LogName, PerLog, Service, Watched};
+use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::anchor::Doubt;
 use tidewater_protocol::control::{ControlState, EpochAssignment, Need, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
@@ -275,6 +275,14 @@ impl CoordinatorState {
                 || (is_active && self.fitness.lock().is_surely_unfit()),
             readiness,
         }
+    }
+
+    pub(crate) fn trim_limits(&self) -> PerLog<Position> {
+        let limits = |state: &ControlState| PerLog {
+            updates: state.retention().due().saturating_sub(state.restored_cutoff()),
+            control: state.snapshot_position(),
+        };
+        self.control().map(|control| control.read(limits)).unwrap_or_default()
     }
 
     pub(crate) fn note_collection(&self, has_failed: bool) {

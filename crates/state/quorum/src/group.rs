@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct Group {
     /// Or why there is none.
     node: Mutex<Result<Node, String>>,
     may_found: AtomicBool,
+    /// No client may have the records from here on deleted.
+    pub trim_limit: AtomicU64,
     /// The voter's other log, if it runs both.
     pub sibling: OnceLock<Weak<Group>>,
     /// The first positions of the segments that are known to be damaged.
@@ -70,6 +72,7 @@ impl Group {
             disk,
             node: Mutex::new(Err("it is reading its disk".into())),
             may_found: AtomicBool::new(false),
+            trim_limit: AtomicU64::new(Position::MAX),
             sibling: OnceLock::new(),
             damaged: Mutex::default(),
             found_damage: Event::new(),
@@ -284,6 +287,7 @@ impl Group {
             Request::Vouch => self.with(|node| node.vouch().map_or_else(Answer::Refused, |()| Answer::Done)),
             _ if own == 0 => None,
             _ if origin != 0 && origin != own => Some(Answer::Foreign),
+            Request::Trim { before } if before > self.trim_limit.load(Ordering::SeqCst) => None,
             Request::Trim { before } => self.with(|node| node.trim(before)),
             Request::Append(append) => match self.with(|node| node.append(append)) {
                 Some(answer) => answer.await.ok(),

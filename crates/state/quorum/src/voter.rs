@@ -1,10 +1,12 @@
 //! One seat's voter, for both logs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidewater_host::{Disk, LogName, Network, PerLog, Runtime, Service, Task};
+use tidewater_model::Position;
 use tidewater_model::hash::mix_all;
 
 use crate::config::{Config, SEATS_MAX};
@@ -84,6 +86,12 @@ impl Voter {
     /// read its disk again, so a host looks again whenever the [`Status`] is not [`Anchoring::Holds`], or has no leader.
     pub fn note_anchoring(&self, log: LogName, end: Point, anchoring: Anchoring) {
         self.groups[log].with(|node| node.note_anchoring(end, anchoring));
+    }
+
+    /// From now on it takes a client's trim only up to `before`. A host that reads what the cluster has decided can so keep
+    /// one wrong request from trimming every copy.
+    pub fn limit_trims(&self, log: LogName, before: Position) {
+        self.groups[log].trim_limit.store(before, Ordering::SeqCst);
     }
 
     /// How one log is doing here.

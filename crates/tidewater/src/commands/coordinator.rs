@@ -140,7 +140,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     };
     let coordinator = Coordinator::new(host.clone(), config).with_dates(dates);
     let service = Arc::new(Port::default());
-    let vitals = coordinator.vitals();
+    let (vitals, trim_limits) = (coordinator.vitals(), coordinator.trim_limits());
     tracing::info!("listening on {}", server.address());
     let (seat, server) = match threads.zip(seat_number) {
         Some((threads, number)) => {
@@ -174,7 +174,9 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     };
     let serving = async {
         match (&seat, server) {
-            (Some(seat), _) => race(seat.found_if_new(&host), seat.report_trouble()).await,
+            (Some(seat), _) => {
+                race(race(seat.found_if_new(&host), seat.allow_trims(trim_limits)), seat.report_trouble()).await
+            }
             (None, server) => server.expect("only a voter takes it").serve(service.clone()).await,
         }
     };

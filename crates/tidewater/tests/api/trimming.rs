@@ -56,6 +56,17 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     assert_eq!(edges(&cluster).await, expected);
 }
 
+#[tokio::test]
+async fn a_request_to_trim_what_the_control_log_has_not_given_up_trims_nothing() {
+    let cluster = start(&["--workers=1"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    let refusals = ["updates", "control"].map(async |name| {
+        let log = super::halts::log(&cluster, name);
+        log.trim_before(log.end_hint().await.unwrap()).await.is_err()
+    });
+    assert_eq!(futures::future::join_all(refusals).await, [true; 2]);
+}
+
 /// Writes until the log no longer has this position.
 pub async fn trim_past(cluster: &Cluster, position: Position) {
     // The local log is trimmed a file at a time, and these repeats fill one.

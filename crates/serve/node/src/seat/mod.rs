@@ -20,7 +20,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use prometheus_client::registry::Registry;
-use tidewater_host::{Address, Disk, Host, LogName, Service};
+use tidewater_host::{Address, Disk, Host, LogName, PerLog, RETRY_PAUSE, Service};
+use tidewater_model::Position;
 use tidewater_quorum::rules::elections;
 use tidewater_quorum::{Anchoring, Config, Standing, Status, Voter, is_for_voter};
 use tidewater_settings::{LogPlace, Settings, required};
@@ -120,6 +121,7 @@ impl Seat {
             Arc::new(Voter::start(config, runtime, route.network(), Arc::clone(&disk), getrandom::u64()?))
         };
         if let Some(store) = store {
+            LogName::BOTH.into_iter().for_each(|log| voter.limit_trims(log, 0));
             // On the caller's threads, since folding the control log would hold the voter up.
             anchor_check.spawn(AnchorCheck { voter: Arc::clone(&voter), disk, store, blank_store }.run());
         }
@@ -187,6 +189,15 @@ impl Seat {
             Some(_) => self.has_past.store(true, Ordering::Relaxed),
         }
         std::future::pending().await
+    }
+
+    /// Lets clients trim its logs as far as `limits` says that the control log allows. Until then they can trim nothing.
+    pub async fn allow_trims(&self, limits: impl Fn() -> PerLog<Position>) -> Infallible {
+        loop {
+            let limits = limits();
+            LogName::BOTH.into_iter().for_each(|log| self.voter.limit_trims(log, limits[log]));
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Returns once its port and its folder are free.

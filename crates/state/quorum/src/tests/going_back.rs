@@ -42,6 +42,7 @@ impl Cluster {
         let mut anchor = self.anchor.lock();
         if (0..self.seats).filter(is_holder).count() >= majority(self.seats) && at.index > anchor.at.index {
             anchor.at = at;
+            anchor.terms = self.voter(leader).groups[LOG].with(|node| node.store().summary().terms.clone()).unwrap();
         }
     }
 
@@ -74,7 +75,11 @@ fn restart_leader(cluster: &mut Cluster) {
 
 #[test]
 fn a_late_voter_never_splices_its_records_onto_those_of_old_disks() {
-    let mut cluster = Cluster::new(5);
+    (0..8).for_each(late_voter);
+}
+
+fn late_voter(seed: u64) {
+    let mut cluster = Cluster::stopped(5, seed).started();
     cluster.cut_all_power();
     let old = cluster.copy_disks();
     cluster = cluster.started();
@@ -82,7 +87,7 @@ fn a_late_voter_never_splices_its_records_onto_those_of_old_disks() {
     cluster.run(ms(1500));
     cluster.cut_all_power();
 
-    // They hold just as many elections as the lost history has had.
+    // With some seeds they hold just as many elections as the lost history has had.
     cluster.allow_two_histories();
     (0..4).for_each(|machine| cluster.reboot_with(machine, old[machine].clone()));
     cluster.settle();
@@ -317,7 +322,7 @@ impl History {
 
     /// No voter commits without the anchor, and no two entries have the same term and position.
     fn check(&mut self) {
-        let anchor = self.cluster.anchor.lock().at;
+        let anchor = self.cluster.anchor.lock().clone();
         for machine in self.cluster.running() {
             self.cluster.voter(machine).groups[LOG].with(|node| {
                 let (store, checked) = (node.store(), &mut self.checked[machine]);
@@ -326,10 +331,11 @@ impl History {
                     assert_eq!(*self.entries.entry(frame.at()).or_insert(frame.clone()), frame, "a term is used twice");
                 }
                 *checked = store.end();
-                // A leader that was deposed before the anchor may not know it yet, but commits nothing more.
+                // A deposed leader may yet count late answers, and so commit what its successor has taken over.
                 let committed = store.point_at(node.committed()).unwrap();
                 if node.term_led() == Some(committed.term) && self.commits.insert(committed) {
-                    assert!(store.holds(anchor), "{committed:?} is committed without {anchor:?}");
+                    let is_sound = store.holds(anchor.at) || anchor.follows(committed);
+                    assert!(is_sound, "{committed:?} is committed without {:?}", anchor.at);
                 }
             });
         }
