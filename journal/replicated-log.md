@@ -243,6 +243,6 @@ Whoever removes the witnesses must find each of them a new guard.
 - An old machine that reboots takes its seat back from its replacement. That loses nothing.
 - The scrubber reads through the system's cache, so it finds damage only in what has left that.
 - On several machines it has had [one calm run](where-the-time-goes.md), in which appends were slow. Records are compressed [above it](hosting-the-log.md#compression), so `SeatReader` and `admit` see them so.
-- A trim needs no quorum, so one wrong request trims every copy.
+- A trim needed no quorum, so one wrong request trimmed every copy. [That is mended](two-histories.md#trims).
 - The summary lists every segment and is written each second, which is about 1 MB for an untrimmed terabyte.
 - A leader whose disk is slow, but finishes each write within five seconds, keeps the lead and limits the rate.
