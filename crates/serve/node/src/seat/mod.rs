@@ -213,6 +213,10 @@ fn trouble(status: &Status, has_past: bool) -> Option<String> {
     let silent = status.peers.iter().enumerate().filter(|(seat, peer)| !peer.is_live && *seat != status.seat);
     let silent = silent.map(|(_, peer)| &peer.address).join(", ");
     Some(match status {
+        // A newer log may well be with those, so to start them comes before any remedy.
+        Status { problem: Some(problem), awaits_newer_log: true, .. } if !silent.is_empty() => {
+            format!("the log has no leader, and these coordinators do not answer: {silent}. As for this one, {problem}")
+        }
         Status { problem: Some(problem), .. } => format!("this voter of the log is not at work: {problem}"),
         Status { leader: Some(_), standing, .. } if standing.is_sure() => return None,
         Status { leader: Some(_), .. } => "this voter of the log is catching up".into(),
