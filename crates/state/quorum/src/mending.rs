@@ -161,7 +161,8 @@ impl Group {
         let (count, seats) = (frames.len(), self.config.seats.len());
         let request = Request::Fetch { after: next(frames, extent) - 1 };
         let Some((origin, mut peers)) = self.with(|node| (node.origin(), node.status().peers)) else { return false };
-        let call = Call { cluster: cluster_tag(&self.config.cluster), log: self.log, origin, request }.encode();
+        let call = Call { cluster: cluster_tag(&self.config.cluster), log: self.log, origin, relay_to: None, request }
+            .encode();
         peers.rotate_left(self.config.seat);
         for peer in peers[1..seats].iter().filter(|peer| peer.is_live) {
             let answer = self.runtime.within(FETCH_TIME, self.network.call(&peer.address, call.clone())).await;

@@ -9,6 +9,7 @@ use tidewater_host::{Disk, LogName, Network, PerLog, Runtime, Service, Task};
 use tidewater_model::Position;
 use tidewater_model::hash::mix_all;
 
+use crate::client::CALL_TIME;
 use crate::config::{Config, SEATS_MAX};
 use crate::group::Group;
 use crate::rules::{Anchoring, Point};
@@ -100,6 +101,15 @@ impl Voter {
     }
 }
 
+/// Passes a call on for one hop. A record that arrives by two ways is appended once, as any repeat is.
+async fn relay(group: &Group, seat: usize, call: Call) -> Bytes {
+    let passing = async {
+        let address = group.status().peers.into_iter().nth(seat)?.address;
+        group.network.call(&address, Call { relay_to: None, ..call }.encode()).await.ok()
+    };
+    group.runtime.within(CALL_TIME, passing).await.flatten().unwrap_or_else(|| Answer::Elsewhere.encode())
+}
+
 #[async_trait]
 impl Service for Voter {
     fn receive(&self, message: Bytes) {
@@ -110,7 +120,10 @@ impl Service for Voter {
 
     async fn answer(&self, request: Bytes) -> Bytes {
         let answer = match CALL.decode::<Call>(&request) {
-            Ok(call) if call.cluster == self.cluster => self.groups[call.log].answer(call).await,
+            Ok(call) if call.cluster == self.cluster => match call.relay_to {
+                Some(seat) => return relay(&self.groups[call.log], seat, call).await,
+                None => self.groups[call.log].answer(call).await,
+            },
             Ok(_) => Answer::Refused("this voter belongs to a cluster of another name".into()),
             Err(error) => Answer::Refused(error.to_string()),
         };

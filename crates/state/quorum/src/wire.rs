@@ -14,7 +14,7 @@ use crate::rules::{Anchoring, Point, Standing};
 use crate::status::{Room, Status};
 
 pub const ENVELOPE: Format = Format { name: "message between voters", tag: *b"TWqm", version: 2 };
-pub const CALL: Format = Format { name: "request to a voter", tag: *b"TWqc", version: 2 };
+pub const CALL: Format = Format { name: "request to a voter", tag: *b"TWqc", version: 3 };
 pub const ANSWER: Format = Format { name: "voter's answer", tag: *b"TWqa", version: 2 };
 
 /// Whether a message or a request is for a [`Voter`](crate::Voter), which may share its address with other services.
@@ -196,6 +196,8 @@ pub struct Call {
     pub log: LogName,
     /// That of the log which the caller has used so far, or 0.
     pub origin: u64,
+    /// The seat to pass it on to, which the caller cannot reach itself.
+    pub relay_to: Option<usize>,
     pub request: Request,
 }
 

@@ -28,7 +28,7 @@ use crate::status::Status;
 use crate::wire::{Answer, Append, Request, cluster_tag};
 
 /// After this long, a call fails.
-const CALL_TIME: Duration = Duration::from_secs(4);
+pub(crate) const CALL_TIME: Duration = Duration::from_secs(4);
 /// A leader that has not answered by then may have been replaced, so the others are asked.
 const SUSPICION_TIME: Duration = Duration::from_millis(50);
 /// A record is sent again after this long, in case it was lost.

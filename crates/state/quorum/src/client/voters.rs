@@ -1,12 +1,16 @@
 //! What a client knows of the voters: where they are, which one leads, and whose log they keep.
+//!
+//! A leader keeps its office for as long as the voters hear it. So a client that cannot reach it goes through one that does.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::FutureExt;
+use futures::future::{join, join_all, select_ok};
 use tidewater_host::{Address, LogError, LogName, Network, Runtime, Watched, race};
 use tidewater_model::Position;
 
+use super::SUSPICION_TIME;
 use crate::status::Status;
 use crate::wire::{ANSWER, Answer, Call, Request};
 
@@ -25,6 +29,16 @@ pub struct Leader {
     pub term: u64,
 }
 
+/// A second way to the leader.
+#[derive(Clone, Copy)]
+struct Relay {
+    leader: usize,
+    /// The last follower to say that it hears that one.
+    via: usize,
+    /// Whether the leader's last status came sooner this way.
+    is_used: bool,
+}
+
 #[derive(Default)]
 struct View {
     addresses: Vec<Address>,
@@ -33,6 +47,7 @@ struct View {
     /// Whether the last leader to answer had another.
     is_replaced: bool,
     leader: Option<Leader>,
+    relay: Option<Relay>,
     heard_at: Duration,
     committed: Position,
     /// However many wait for a leader, one of them asks. A lock would not do, since its holder may not be polled again.
@@ -76,14 +91,44 @@ impl Voters {
 
     /// It has no limit of time.
     pub async fn call(&self, seat: usize, request: Request) -> Option<Answer> {
-        let (address, origin) = self.view.with(|view| (view.addresses[seat].clone(), view.origin));
-        let call = Call { cluster: self.cluster, log: self.log, origin, request }.encode();
-        ANSWER.decode(&self.network.call(&address, call).await.ok()?).ok()
+        self.call_via(self.relay_to(seat).filter(|it| it.is_used).map(|it| it.via), seat, request).await
+    }
+
+    fn relay_to(&self, seat: usize) -> Option<Relay> {
+        self.view.with(|view| view.relay.filter(|relay| relay.leader == seat))
+    }
+
+    async fn call_via(&self, via: Option<usize>, seat: usize, request: Request) -> Option<Answer> {
+        let (address, origin) = self.view.with(|view| (view.addresses[via.unwrap_or(seat)].clone(), view.origin));
+        let call = Call { cluster: self.cluster, log: self.log, origin, relay_to: via.and(Some(seat)), request };
+        ANSWER.decode(&self.network.call(&address, call.encode()).await.ok()?).ok()
+    }
+
+    /// Asks a seat itself, and if it leads and is slow, through a follower too. Later calls take the way that answers first.
+    async fn ask_both_ways(&self, seat: usize) -> Option<Box<Status>> {
+        let ask = |via| {
+            self.call_via(via, seat, Request::Status).map(move |answer| match answer {
+                Some(Answer::Status(status)) => Ok((via, status)),
+                _ => Err(()),
+            })
+        };
+        let Some(relay) = self.relay_to(seat) else { return Some(ask(None).await.ok()?.1) };
+        let direct = ask(None).shared();
+        let relayed = async {
+            if !relay.is_used {
+                self.runtime.within(SUSPICION_TIME, direct.clone()).await;
+            }
+            ask(Some(relay.via)).await
+        };
+        let ((via, status), _) = select_ok([direct.clone().boxed(), relayed.boxed()]).await.ok()?;
+        self.view.with(|view| {
+            view.relay.iter_mut().filter(|it| it.leader == seat).for_each(|it| it.is_used = via.is_some())
+        });
+        Some(status)
     }
 
     pub async fn status(&self, seat: usize) -> Option<Status> {
-        let answer = self.runtime.within(STATUS_TIME, self.call(seat, Request::Status)).await??;
-        let Answer::Status(status) = answer else { return None };
+        let status = self.runtime.within(STATUS_TIME, self.ask_both_ways(seat)).await??;
         // A list of addresses in another order must not make one voter count as two.
         (status.seat < self.seats).then(|| self.learn(&status))?;
         Some(*status)
@@ -106,6 +151,11 @@ impl Voters {
                 if is_news {
                     view.addresses[seat] = peer.address.clone();
                 }
+            }
+            let is_heard = |seat: &usize| *seat != status.seat && status.peers.get(*seat).is_some_and(|it| it.is_live);
+            if let Some(leader) = status.leader.filter(is_heard) {
+                let is_used = view.relay.is_some_and(|relay| relay.leader == leader && relay.is_used);
+                view.relay = Some(Relay { leader, via: status.seat, is_used });
             }
             if status.is_in_office {
                 (view.origin, view.leader, view.heard_at) = (status.origin, Some(leader), now);

@@ -112,6 +112,28 @@ fn a_voter_that_was_cut_off_does_not_depose_the_leader_when_it_returns() {
 }
 
 #[test]
+fn a_client_that_is_cut_off_from_the_leader_alone_goes_through_any_follower() {
+    for cuts in [&[(0, CLIENTS), (CLIENTS, 0)][..], &[(0, CLIENTS)], &[(CLIENTS, 0)]] {
+        let mut cluster = Cluster::new(5);
+        let term = cluster.status(0).term;
+        cluster.append("before");
+        cluster.world.links.lock().cuts = cuts.iter().copied().collect();
+        cluster.try_append("during the cut").unwrap();
+        // Each follower in turn is the only one that the client reaches, and so the way that was used is lost.
+        for reached in 1..5 {
+            let others = (1..5).filter(|&seat| seat != reached).map(|seat| (CLIENTS, seat));
+            cluster.world.links.lock().cuts = cuts.iter().copied().chain(others).collect();
+            let position = cluster.try_append("through another").unwrap();
+            let end = cluster.ask(|client| async move { client.proven_end("filler".into()).await });
+            assert!(end.unwrap() >= position);
+        }
+        cluster.heal();
+        cluster.assert_nothing_lost(1);
+        assert_eq!((cluster.leader(), cluster.status(0).term), (Some(0), term));
+    }
+}
+
+#[test]
 fn a_client_that_is_cut_off_with_a_deposed_leader_is_told_no_end() {
     let mut cluster = Cluster::new(5);
     cluster.split(&[0, 1]);
