@@ -95,7 +95,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
         LogPlace::Coordinators(_) => (Some(settings.cluster.seat_of(&address)?), None),
         LogPlace::Folder(folder) => {
             tokio::select! {
-                outcome = convert_folder(&settings, folder, Some(&dir), accept_loss) => outcome?,
+                outcome = convert_folder(&settings, folder, Some((&address, &dir)), accept_loss) => outcome?,
                 () = &mut stop => return Ok(()),
             }
             let advertised = address.rsplit_once(':').map(|(host, _port)| host.into());

@@ -179,6 +179,32 @@ async fn logs_that_went_back_behind_every_checkpoint_go_on_from_the_stores_newes
 }
 
 #[tokio::test]
+async fn one_workers_share_is_no_checkpoint_though_no_edge_leads_to_the_other() {
+    let options = ["--workers=2", "--checkpoint-interval=1h"];
+    let mut cluster = start(&options).await;
+    let (seats, store) = (seats(&cluster), cluster.dir().join("data/store/checkpoints"));
+    await_position(&cluster, apply(&cluster, "a", &[Change::Unflag(1)]).await).await;
+    cluster.crash();
+    seats.iter().for_each(|[own, old, _]| copy(own, old));
+    cluster.resume(&options);
+    let lost = apply(&cluster, "b", &Vec::from_iter((1..=100).map(Change::Flag))).await;
+    cluster.crash();
+    cluster.resume(&options);
+    await_checkpoint(&cluster, lost).await;
+    await_anchor(&cluster, lost).await;
+    cluster.crash();
+    let of_second = files(&store).into_iter().filter(|file| file.file_name().unwrap().to_str().unwrap().contains("-1"));
+    of_second.for_each(|file| fs::remove_file(file).unwrap());
+    seats.iter().for_each(|[own, old, _]| copy(old, own));
+
+    run(&cluster, &["rebuild", "--dir", ".", "--accept-loss"]).unwrap();
+    cluster.resume(&options);
+    // The flags are lost, and so their ids are free for them to be sent again.
+    await_position(&cluster, apply(&cluster, "b", &Vec::from_iter((1..=100).map(Change::Flag))).await).await;
+    assert_eq!(get(&cluster, "/v1/export/flags").await.text().lines().count(), 1 + 100);
+}
+
+#[tokio::test]
 async fn it_refuses_unless_most_seats_can_be_read_and_none_is_known_to_have_had_more() {
     let options = ["--workers=1"];
     let mut cluster = start(&options).await;

@@ -1,7 +1,7 @@
 //! Finding checkpoints by listing the store, for a cluster whose control log has forgotten them.
 //!
-//! Only the control log says when a checkpoint is whole, and how many workers saved it. So one that is found here is read
-//! to its end, and counts only if every edge is there at both of its ends.
+//! Only the control log says when a checkpoint is whole. So one that is found here is read to its end, and counts only if
+//! it has the share of each rank that its leader names. Earlier releases named none, so each edge must have both ends too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_compute::Shape;
 use tidewater_host::{LANES_MAX, Lanes, StoreError};
-use tidewater_model::format::FormatError;
+use tidewater_model::format::{FormatError, take};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Rank, Time, Window};
 use tidewater_protocol::control::Checkpoint;
@@ -69,7 +69,11 @@ pub async fn newest(
             }
             let trying = async {
                 let key = found.key_of(&found.sequencer_name());
-                found.cutoff = Sequencer::decode(open(&key, &get(&key).await?)?)?.position();
+                let contents = open(&key, &get(&key).await?)?;
+                if named_ranks(&contents).is_some_and(|named| !found.epoch.ranks().eq(named)) {
+                    return Err(Unusable::Broken);
+                }
+                found.cutoff = Sequencer::decode(contents)?.position();
                 let is_news = best.as_ref().is_none_or(|best| found.cutoff > best.cutoff);
                 Ok((is_news, is_news && is_wanted(&found) && is_whole(&found, &shape, &get).await?))
             };
@@ -83,6 +87,11 @@ pub async fn newest(
         }
     }
     Ok(best)
+}
+
+/// The ranks that follow the sequencer in its object.
+fn named_ranks(mut contents: &[u8]) -> Option<Vec<Rank>> {
+    take::<(Sequencer, Option<Vec<Rank>>)>(&mut contents).ok()?.1
 }
 
 /// By each epoch's number and nonce.

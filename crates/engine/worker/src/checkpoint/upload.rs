@@ -132,9 +132,11 @@ impl Writer {
         sequencer: Option<impl Serialize + Send + 'static>,
     ) {
         let encode = |state| {
+            // They are for a rebuild that finds this checkpoint without the control log.
+            let ranks = Vec::from_iter(self.epoch.ranks());
             self.host.runtime.offload(move || {
                 let mut bytes = Vec::new();
-                append(&mut bytes, &state);
+                append(&mut bytes, &(state, Some(ranks)));
                 vec![bytes]
             })
         };

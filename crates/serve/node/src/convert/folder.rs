@@ -27,13 +27,13 @@ const KEPT: &str = "before-seats";
 const NOTES: &str = "witnesses";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns once the folder has no logs that its seats lack. `witness` is the `dir` of one of the old coordinators.
+/// Returns once the folder has no logs that its seats lack. `witness` is an old coordinator's address and `dir`.
 ///
 /// Any one of those may have missed the last writes. So each shows its note in the folder, and waits until most have.
 pub async fn convert_folder(
     settings: &Settings,
     folder: &Path,
-    witness: Option<&Path>,
+    witness: Option<(&str, &Path)>,
     accepts_loss: bool,
 ) -> Result<()> {
     let converting = async {
@@ -43,8 +43,8 @@ pub async fn convert_folder(
                 if !folder.join(ASIDE).exists() && !LOGS.iter().any(|name| folder.join(name).is_dir()) {
                     return Ok(());
                 }
-                if let (Some(dir), None) = (witness, &own_note) {
-                    own_note = Some(show_note(folder, dir).await?);
+                if let (Some((address, dir)), None) = (witness, &own_note) {
+                    own_note = Some(show_note(folder, address, dir).await?);
                 }
                 let notes = shown_notes(folder)?;
                 let shown = notes.len();
@@ -66,15 +66,16 @@ pub async fn convert_folder(
 }
 
 /// The note counts for as long as the file that is returned stays open. The earlier release may run again after that.
-async fn show_note(folder: &Path, dir: &Path) -> Result<File> {
+async fn show_note(folder: &Path, address: &str, dir: &Path) -> Result<File> {
     let note = if dir.exists() {
         Target::folder(dir, &LogLabel::default()).await?.take(0, Step::ShowAnchors).await?
     } else {
         Bytes::new()
     };
-    let name = format!("{:016x}", checksum(0, std::path::absolute(dir)?.as_os_str().as_encoded_bytes()));
+    // In containers, every coordinator's own `dir` may have the same path.
+    let name = format!("{:016x}", checksum(0, address.as_bytes()));
     let file = try_lock(&folder.join(NOTES), &name)?;
-    let mut file = file.with_context(|| format!("another process uses {}", dir.display()))?;
+    let mut file = file.with_context(|| format!("another coordinator has the address {address}"))?;
     file.set_len(0).and_then(|()| file.write_all(&note))?;
     Ok(file)
 }
@@ -141,4 +142,19 @@ fn put_back(folder: &Path) -> io::Result<()> {
         }
     }
     fs::remove_dir(folder.join(ASIDE))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn coordinators_whose_dirs_have_one_path_each_show_a_note() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, mut shown) = (folder.path().join("own"), Vec::new());
+        for address in ["ash:7402", "birch:7402"] {
+            shown.push(show_note(folder.path(), address, &dir).await.unwrap());
+        }
+        assert_eq!(shown_notes(folder.path()).unwrap().len(), shown.len());
+    }
 }
