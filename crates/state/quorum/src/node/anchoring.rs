@@ -13,6 +13,11 @@ impl Node {
             Anchoring::Unanswered => self.anchoring == Anchoring::Unknown,
             _ => end == self.store().end(),
         };
+        // A look that the log has outrun, as it may every time, is as good as no answer.
+        let (is_current, anchoring) = match self.anchoring {
+            Anchoring::Unknown if !is_current => (true, Anchoring::Unanswered),
+            _ => (is_current, anchoring),
+        };
         if is_current && std::mem::replace(&mut self.anchoring, anchoring) != anchoring {
             self.others().for_each(|seat| self.greet(seat));
         }

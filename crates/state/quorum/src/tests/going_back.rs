@@ -134,6 +134,17 @@ fn a_voter_that_was_left_behind_does_not_speak_for_the_anchor_that_it_saw_long_a
 }
 
 #[test]
+fn a_voter_whose_log_has_outrun_its_hosts_look_goes_by_its_peers() {
+    let mut cluster = Cluster::anchored(3, 1);
+    cluster.append_and_anchor();
+    cluster.start(1);
+    cluster.until(|cluster| !cluster.status(1).peers.is_empty());
+    assert_eq!(cluster.status(1).anchoring, crate::Anchoring::Unknown);
+    cluster.voter(1).note_anchoring(LOG, Point::default(), crate::Anchoring::Lacks { position: 1_000 });
+    assert_eq!(cluster.status(1).anchoring, crate::Anchoring::Unanswered);
+}
+
+#[test]
 fn newer_disks_are_put_back_one_at_a_time_beside_old_ones_that_an_operator_has_started() {
     let mut cluster = Cluster::anchored(5, 1);
     let old = cluster.copy_disks();
