@@ -61,7 +61,8 @@ test("a number that has been forgotten gets no verdict on its old owner's calls"
   const fraud = (id: number) => rowOf(page, id).getByRole("button", { name: "Fraud" });
   const recycle = async (id: number) => {
     cluster.order("forget", `id:${id}`);
-    await cluster.apply(callsOf(id, 45, 70_000));
+    // Both owners have rung the same lowest number, as they would their voicemail.
+    await cluster.apply([...callsOf(id, 1), ...callsOf(id, 45, 70_000)]);
   };
   cluster.order("forget", "id:101");
   await shows(rowOf(page, 101), "No longer has calls");
@@ -85,6 +86,8 @@ test("a number that has been forgotten gets no verdict on its old owner's calls"
   await page.getByLabel("Reason", { exact: true }).fill("rings strangers");
   cluster.order("forget", "id:104");
   await shows(card(page, "Subscriber"), "Since you opened this form, this number has lost calls");
+  await cluster.apply(callsOf(104, 45, 70_000));
+  await shows(card(page, "Subscriber"), "45 contacts");
   assert.ok(await page.getByRole("button", { name: "Flag as fraud" }).isDisabled());
   assert.deepEqual(mishaps, []);
 });
@@ -118,6 +121,9 @@ test("no button moves or is covered, and dismissing a notice presses nothing els
 
 test("the queue outlasts Back and a reload, and shows a colleague's verdicts", async (context) => {
   const { cluster, page } = await queueOf(context, 3);
+  // Its new contacts are lower than all that it had.
+  await cluster.apply(callsOf(101, 20, 5_000));
+  await shows(rowOf(page, 101), "60");
   await rowOf(page, 101).getByRole("button", { name: "Fraud" }).click();
   await shows(rowOf(page, 101), "flagged");
   await cluster.apply(["clear,102,,"]);

@@ -11,10 +11,12 @@
 
 On every page, the later clicks of a double-click now press only the button that the first did.
 
-A number's grounds have gone if it has no calls, if none of its eight lowest contacts is left, or if its score has fallen along with its contacts or into another colour. Refusing at any change of score was the simpler rule, but scores move with every call nearby, so few verdicts would have been taken under a stream.
+A number's grounds have gone if it has no calls, if most of what were its eight lowest contacts are gone, or if its score has fallen along with its contacts or into another colour. Refusing at any change of score was the simpler rule, but scores move with every call nearby, so few verdicts would have been taken under a stream.
 
 **Tests.** Three in `console/test/review.test.ts` and one in `rules.test.ts`, in Chromium. Each fails on the last release.
 
 **Cost.** An open Review page makes three inquiries a second, and a verdict makes two more. So Review takes no verdict while results cannot be read; a subscriber's own page still does.
 
 **What is left.** The check and the mark are two requests. A forget that is logged between them, or so shortly before that results do not show it yet, is missed. Closing that needs a condition in the mark's record.
+
+**What the first fix got wrong.** It asked only whether any of the eight lowest contacts was still among the eight lowest. A tester showed that a shared voicemail number then hid a new owner, and that a caller who dialled downwards looked like one. An open form also forgot that it had seen the number without calls.

@@ -5,7 +5,7 @@ import { duration } from "../format";
 import { pause } from "../live";
 import type { Id, MarkDetails, Profile } from "../shapes";
 import { Signal } from "../signal";
-import { type Grounds, haveGone, standingsOf } from "./grounds";
+import { CONTACTS_SEARCHED, type Grounds, haveGone, standingsOf } from "./grounds";
 
 const RECHECK_MS = 1000;
 const SUCCESS_SHOWN_MS = 15_000;
@@ -67,7 +67,7 @@ export async function decide(id: Id, choice: Choice, reason: string, updateId?: 
   };
   const mayHaveArrived = updateId !== undefined;
   try {
-    if (choice.seen && haveGone(choice.seen, (await standingsOf([id])).get(id))) {
+    if (choice.seen && haveGone(choice.seen, (await standingsOf([id], CONTACTS_SEARCHED)).get(id))) {
       const fate = mayHaveArrived ? "Not sent again" : "Not saved";
       return tell("doubtful", `${fate}: this number has lost calls or points since it was shown.`);
     }

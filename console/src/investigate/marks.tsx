@@ -29,6 +29,8 @@ interface Draft {
   reason: string;
   /** As the card showed them when the form was opened. */
   seen?: Grounds;
+  /** Once they have gone, a new owner's calls do not bring them back. */
+  isGroundless?: boolean;
 }
 
 function choicesFor(from: MarkState): Choice[] {
@@ -53,7 +55,8 @@ export function Marks({ id, state, grounds, isHidden }: Props) {
   const own = useSignal(decisions).filter((decision) => decision.id === id);
   const isSaving = own.some(({ stage }) => stage === "saving");
   const isReader = useIsReader();
-  const isGroundless = !!draft?.seen && haveGone(draft.seen, grounds);
+  const isGroundless = !!draft?.isGroundless || (!!draft?.seen && haveGone(draft.seen, grounds));
+  useEffect(() => void (draft && isGroundless && setDraft({ ...draft, isGroundless })), [isGroundless]);
   const footer = useRef<HTMLElement>(null);
   useEffect(() => {
     toldOnCard.set(isHidden ? null : id);

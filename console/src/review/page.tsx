@@ -80,7 +80,7 @@ export function ReviewPage() {
                   const hasChanged = now && haveGone(row.seen, now);
                   const explain = () => {
                     choose(row.id);
-                    if (hasChanged) lookAgain(row.id, now);
+                    if (now) lookAgain(row.id, now);
                   };
                   return (
                     <tr key={row.id} aria-current={row === shown} onFocusIn={() => choose(row.id)}>
