@@ -4,7 +4,7 @@
 
 **Cause.** Only an admin could read the revision that guards orders, so no client sent it with a rule. The gateway fell back on timing, which assumes that no client gives up within 0.5 s and cannot see a delay in the network. The Python client gives up after 0.2 s.
 
-**Fix.** `GET /v1/rules` gives the revision, and both clients and the console send it. On 412 they read the rules again, and repeat the order unless that rule is now neither as they saw it nor as they want it. An order that changes nothing is now logged too, so that it voids an earlier record which is still on its way to the log.
+**Fix.** `GET /v1/rules` gives the revision, and both clients and the console send it. On 412 they read the rules again, and repeat the order unless that rule is now neither as they saw it nor as they want it. After an attempt that may have applied, only the latter will do, since a tester showed that a colleague may have put the old rule back. An order that changes nothing is now logged too, so that it voids an earlier record which is still on its way to the log.
 
 A revision for each rule would have spared the second reading, but needs a new format of the control log. Lowering the 0.5 s would have mended only the first script.
 

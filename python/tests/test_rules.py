@@ -69,3 +69,23 @@ def test_a_change_that_is_delayed_on_its_way_undoes_no_later_one(
             client.rules.drop("high")
     stored = {rule.name: rule.when for rule in client.rules.list()}
     assert stored.get("high") == ("score >= 600" if is_overtaken else wanted)
+
+
+def test_a_change_whose_answer_was_lost_does_not_undo_a_colleagues_way_back(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, send = Client(cluster.urls[0], patience=PATIENCE), urllib3.PoolManager.request
+    client.rules.create("high", "score >= 800")
+
+    def lose(pool: urllib3.PoolManager, method: str, url: str, **options: Any) -> urllib3.BaseHTTPResponse:
+        response = send(pool, method, url, **options)
+        if method == "POST":
+            monkeypatch.undo()
+            cluster.client().rules.create("high", "score >= 800", replace=True)
+            raise urllib3.exceptions.ProtocolError("the answer is lost")
+        return response
+
+    monkeypatch.setattr(urllib3.PoolManager, "request", lose)
+    with pytest.raises(tidewater.Refused, match="changed the rule high"):
+        client.rules.create("high", "score >= 700", replace=True)
+    assert client.rules.get("high").when == "score >= 800"

@@ -82,12 +82,14 @@ class Rules:
 
         It is made again unless that order has changed this rule to something else than is `wanted`.
         """
-        seen = listing.conditions_of(name)
-        while listing.conditions_of(name) in (seen, wanted):
+        acceptable = [listing.conditions_of(name), wanted]
+        while listing.conditions_of(name) in acceptable:
             try:
                 return self._gateways.at_orders_revision(listing.orders_revision).request(path, {}, body).data
             except Refused as refusal:
                 if refusal.status != 412:
                     raise
+                # If an attempt may have applied, a rule that is as it was seen may have been put back.
+                acceptable = [wanted] if refusal._may_be_done else acceptable
             listing = self._listing()
-        raise Refused(412, f"somebody else has changed the rule {name} meanwhile; look at it again")
+        raise Refused(412, f"somebody else may have changed the rule {name} meanwhile; look at it again")

@@ -176,7 +176,7 @@ async fn a_change_of_a_rule_that_is_delayed_on_its_way_undoes_no_later_one() {
         let stored = colleague.rules().await.unwrap().into_iter().find(|it| it.name == "high").map(|it| it.conditions);
         if meanwhile == "high" {
             assert_eq!(stored, Some(from(600)));
-            assert!(outcome.unwrap_err().to_string().contains("somebody else has changed the rule high"));
+            assert!(outcome.unwrap_err().to_string().contains("changed the rule high"));
         } else {
             outcome.unwrap();
             assert_eq!(stored, wanted.map(from));
