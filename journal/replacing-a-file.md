@@ -44,4 +44,6 @@ The leader keeps the runs of only the latest 1,000 files, and earlier releases h
 ## What else testers found
 
 - A new file inherited the rows of a file that it began with, though that one had left them out for the file being replaced. It now inherits nothing from a file that relies on an undone one, and its rows are compared one by one. `a_file_inherits_no_row_that_was_left_out_for_the_one_that_it_replaces` shows it.
+- Of three cumulative files the second was replaced, and the first could then be undone, with the third's calls. Listing every ancestor would pass the limit of 16 within a month, so an undone file keeps its list, which the gateway follows. `a_file_goes_on_relying_on_the_first_when_the_one_between_them_is_replaced` shows it.
+- A repeat ignored other options if the new file had another name, and brought that file back once it had been replaced in turn. `a_repeat_takes_other_options_and_brings_no_superseded_file_back` shows both.
 - The guard against stray dates went by the old file's stream time, so one overlooked row emptied a replay. `a_stray_date_in_a_replacement_is_judged_without_the_old_file` shows it.

@@ -107,9 +107,13 @@ impl Imports {
     }
 
     pub(super) fn undo(&mut self, position: Position, source: &Source, closed_below: u64) {
-        // Its path goes on naming it, and so never comes to mean another file.
-        let folder = self.files.get(source).and_then(|file| Some(file.provenance.as_ref()?.folder));
-        let provenance = folder.map(|folder| Provenance { folder, ..Provenance::default() });
+        // Its path goes on naming it, and the files that relied on it may rely on those that it did.
+        let keep = |old: &Provenance| Provenance {
+            folder: old.folder,
+            leans_on: old.leans_on.clone(),
+            ..Provenance::default()
+        };
+        let provenance = self.files.get(source).and_then(|file| file.provenance.as_ref()).map(keep);
         let stub = KnownFile { provenance, ..KnownFile::undone(self.name_of(source), closed_below) };
         self.files.insert(source.clone(), Arc::new(stub));
         self.files_changed_at = position;

@@ -47,12 +47,17 @@ impl Attempt {
         Ok(Source::new(format!("{}{}{:08x}", name_of_source(version), self.options, self.number))?)
     }
 
+    /// Whether this source is that of an attempt with the same file and options.
+    fn is_like(&self, source: &Source, version: FileVersion) -> bool {
+        source.as_str().starts_with(&(name_of_source(version) + &self.options))
+    }
+
     /// Whether this known file is the outcome of the same replacement, and has lost no call since.
     fn repeats(&self, file: &CheckedFile, source: &Source, known: &KnownFiles) -> bool {
         let old = &known.entries[source].file;
         let is_undone = |source| known.entries.get(source).is_none_or(|it: &Entry| it.file.is_undone());
         file.version().is_some_and(|version| {
-            source.as_str().starts_with(&(name_of_source(version) + &self.options))
+            self.is_like(source, version)
                 && old.versions == [version]
                 && old.contents(version.rows) == Some(file.contents())
                 && !old.provenance.iter().flat_map(|it| &it.leans_on).any(is_undone)
@@ -124,18 +129,37 @@ impl History<'_> {
         self.files.iter().any(|file| self.known.lacks(file))
     }
 
-    /// What is left to replace of that which has this name. In a repeat that is at most the new file itself.
-    fn what_is_left(&self, name: String) -> Option<String> {
+    /// What is left to replace of that which has this name. In a repeat that is at most the new files themselves.
+    fn what_is_left(&self, name: String, attempt: &Attempt) -> Vec<String> {
         let successors = self.listed.iter().filter(|it| self.is_given(it) && self.has_replaced(it, &name));
         let successors = Vec::from_iter(successors);
         if successors.is_empty() || self.has_new_rows() {
-            return Some(name);
+            return vec![name];
         }
-        let namesake = successors.iter().find(|it| self.is_named(it, &name));
-        if namesake.is_none() {
+        let has_other_options = |it: &ListedImport| {
+            let mut versions = self.files.iter().filter_map(CheckedFile::version);
+            versions.any(|version| {
+                self.file_of(it).is_some_and(|file| file.versions == [version]) && !attempt.is_like(&it.source, version)
+            })
+        };
+        let left = successors.iter().filter(|it| self.is_named(it, &name) || has_other_options(it));
+        let left = Vec::from_iter(left.map(|it| it.source.to_string()));
+        if left.is_empty() {
             println!("{} was replaced before, by {}.", name.escape_debug(), successors[0].name.escape_debug());
         }
-        namesake.map(|it| it.source.to_string())
+        left
+    }
+
+    /// Refuses to bring a file back that has replaced one of this name, and has gone since.
+    fn ensure_not_superseded(&self, name: &str) -> Result<()> {
+        let is_superseded =
+            |it: &&ListedImport| it.undone_at.is_some() && self.has_replaced(it, name) && self.is_akin(it);
+        let Some(gone) = self.listed.iter().find(is_superseded).filter(|_| self.has_new_rows()) else { return Ok(()) };
+        bail!(
+            "this replacement has been made before, and {} has been undone or replaced since. To have it again, import it \
+             without --replaces, or in place of the file that has replaced it",
+            gone.name.escape_debug()
+        )
     }
 
     /// Refuses a file that has only come to have the name which an earlier run of the command meant.
@@ -188,7 +212,7 @@ impl Replacement {
         Self::ensure_calls_in(files)?;
         let history = History { files, known, listed: client.imports().await?.files };
         let names: Vec<_> = paths.iter().map(|path| name_of(path)).try_collect()?;
-        let names = Vec::from_iter(names.into_iter().filter_map(|name| history.what_is_left(name)));
+        let names = Vec::from_iter(names.into_iter().flat_map(|name| history.what_is_left(name, &attempt)));
         let is_repeated = |name: &String| {
             let source = known.entries.keys().find(|source| source.as_str() == name);
             source.is_some_and(|source| files.iter().any(|file| attempt.repeats(file, source, known)))
@@ -198,6 +222,7 @@ impl Replacement {
         }
         let old = PlannedUndo::of(client, names.clone(), accepts_loss).await?;
         if old.in_graph().next().is_none() {
+            names.iter().try_for_each(|name| history.ensure_not_superseded(name))?;
             old.report(0);
             return Ok(None);
         }

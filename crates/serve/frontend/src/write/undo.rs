@@ -106,10 +106,12 @@ impl ImportedFiles {
         writer.control().catch_up().await?;
         let control = Box::new(writer.control().read(ControlState::clone));
         let (mut leaning, mut leaning_on_any) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (place, provenance) in
-            files.iter().enumerate().filter_map(|(at, it)| Some((at, it.file.provenance.as_ref()?)))
-        {
-            provenance.leans_on.iter().for_each(|source| leaning.entry(source.clone()).or_default().push(place));
+        let by_source = BTreeMap::from_iter(files.iter().map(|it| (&it.source, &*it.file)));
+        let in_graph = files.iter().enumerate().filter(|(_, it)| !is_undone(it));
+        for (place, provenance) in in_graph.filter_map(|(at, it)| Some((at, it.file.provenance.as_ref()?))) {
+            for source in leaned_on(&files[place].file, &by_source) {
+                leaning.entry(source.clone()).or_default().push(place);
+            }
             leaning_on_any.extend(provenance.leans_on_unlisted.then_some(place));
         }
         // Those that have left rows out for a file rely on whatever has replaced it.
@@ -248,6 +250,18 @@ impl ImportedFiles {
             }
         }
     }
+}
+
+/// The files for which this one has left rows out. One that is undone no longer guards those that it did so for.
+fn leaned_on<'a>(file: &'a KnownFile, all: &BTreeMap<&Source, &'a KnownFile>) -> BTreeSet<&'a Source> {
+    let listed = |file: &'a KnownFile| file.provenance.iter().flat_map(|it| &it.leans_on);
+    let may_share_calls = |other: &KnownFile| file.index.zip(other.index).is_none_or(|(own, it)| own.meets(it));
+    let (mut found, mut ahead) = (BTreeSet::from_iter(listed(file)), Vec::from_iter(listed(file)));
+    while let Some(source) = ahead.pop() {
+        let further = all.get(source).filter(|it| it.is_undone()).into_iter().flat_map(|it| listed(it));
+        ahead.extend(further.filter(|it| all.get(it).is_some_and(|it| may_share_calls(it)) && found.insert(*it)));
+    }
+    found
 }
 
 fn list_candidates<'a>(files: impl Iterator<Item = &'a FileStanding>) -> String {

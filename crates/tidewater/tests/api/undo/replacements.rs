@@ -319,6 +319,31 @@ async fn a_lost_index_of_ended_calls_refuses_a_file_only_if_one_file_alone_has_e
     assert!(import(&cluster, "later", &calls(0, 20..29, 1), &[]).unwrap_err().contains("--reindex"));
 }
 
+#[tokio::test]
+async fn a_file_goes_on_relying_on_the_first_when_the_one_between_them_is_replaced() {
+    let cluster = start(&["--workers=1"]).await;
+    for (name, rows) in [("first", 10), ("second", 20), ("third", 30)] {
+        import(&cluster, name, &calls(0, 0..rows, 0), &[]).unwrap();
+    }
+    import(&cluster, "own-rows", &calls(0, 10..20, 0), &["--replaces=second", "--accept-loss"]).unwrap();
+    assert!(run(&cluster, &["imports", "undo", "first"]).unwrap_err().contains("left out of \"third\""));
+}
+
+#[tokio::test]
+async fn a_repeat_takes_other_options_and_brings_no_superseded_file_back() {
+    let cluster = start(&["--workers=1"]).await;
+    import(&cluster, "monday", &calls(0, 0..20, 0), &[]).unwrap();
+    import(&cluster, "tuesday", &calls(0, 20..30, 0), &[]).unwrap();
+    for option in ["--anyway", "--same-calls", "--same-calls"] {
+        import(&cluster, "mended", &calls(0, 15..40, 0), &["--replaces=tuesday", option]).unwrap();
+    }
+    assert_graph(&cluster, &[&calls(0, 0..40, 0)]).await;
+    import(&cluster, "right-day", &calls(1, 0..20, 0), &["--replaces=mended"]).unwrap();
+    let said = run(&cluster, &["import", "mended", "--replaces=tuesday", "--same-calls"]).unwrap_err();
+    assert!(said.contains("has been made before"), "{said}");
+    assert_graph(&cluster, &[&calls(0, 0..20, 0), &calls(1, 0..20, 0)]).await;
+}
+
 /// What a cluster should have: each day's file by its path, and the calls of streams.
 #[derive(Clone, Default)]
 struct Model {
