@@ -44,7 +44,7 @@ A vertex was an end of an edge or a flagged number, so a SIM that had rung only 
 |---|---|
 | Every activity makes a vertex | One line, but it changes what `expire` has always done, and the results of stored logs |
 | A bit that lasts until the activity is empty | Whether it was ever empty depends on where supersteps end |
-| **The activity notes the tick of its latest bucket, and makes a vertex until then** | Chosen. It takes a few bytes, only for such callers |
+| **The activity counts, for each of its buckets, the calls that forgets have taken, and makes a vertex while it has such a bucket** | Chosen. It takes a few bytes, only for such callers. Queries need the same counts to tell which calls came without fields |
 
 ## Earlier releases' records
 

@@ -56,6 +56,16 @@ impl Activities {
         activity.handsets.retain(|link| !is_dropped(link.time));
         activity.cells.retain(|link| !is_dropped(link.time));
         activity.recent.retain(|call| !is_dropped(call.time));
+        activity.forgotten.retain(|(day, _)| !is_dropped(*day));
+    }
+
+    /// Counts calls that a forget has taken from a caller's edges, if it has tallies of that day. They keep it a vertex.
+    pub(crate) fn count_forgotten(&mut self, src: VertexId, day: Time, calls: u32) {
+        if let Some(activity) = self.0.get_mut(&src).filter(|it| it.buckets.iter().any(|(other, _)| *other == day)) {
+            let mut by_day = BTreeMap::from_iter(activity.forgotten.drain(..));
+            *by_day.entry(day).or_default() += u64::from(calls);
+            activity.forgotten.extend(by_day);
+        }
     }
 
     /// The activities that are not empty at the window's stream time.
@@ -140,6 +150,7 @@ fn recent_until(window: Window, src: VertexId, call: &RecentCall) -> u64 {
 fn remove_ended(activity: &mut ActivityContents, window: Window, src: VertexId) {
     let counts = |time: Time| !window.has_reached(window.end(src, time));
     activity.buckets.retain(|(day, _)| counts(*day));
+    activity.forgotten.retain(|(day, _)| counts(*day));
     activity.handsets.retain(|link| counts(link.time));
     activity.cells.retain(|link| counts(link.time));
     activity.recent.retain(|call| !window.has_reached(recent_until(window, src, call)));

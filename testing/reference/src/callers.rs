@@ -65,15 +65,20 @@ impl Callers {
     }
 
     /// Drops the calls from and to some numbers, and their activities, by the times that a cluster gives back.
-    pub(crate) fn forget(&mut self, forgets: &[Forget], window: Window) {
+    pub(crate) fn forget(&mut self, forgets: &[Forget], window: Window, keeps_callers: bool) {
         self.set_deferring(self.deferred.is_some());
         let mut by_number = BTreeMap::<VertexId, Vec<Forget>>::new();
         forgets.iter().for_each(|&forget| by_number.entry(forget.id).or_default().push(forget));
         let drops = |id, time| by_number.get(&id).into_iter().flatten().any(|it| !it.keeps_later || time < it.before);
         let calls = self.shards.iter().map(|shard| shard.calls.len()).sum();
         self.shards.par_iter_mut().with_min_len(shards_per_task(calls)).for_each(|shard| {
-            shard.calls.retain(|&(src, dst, _), &mut (_, time)| {
-                [src, dst].into_iter().all(|id| !by_number.contains_key(&id) || !drops(id, window.rounded(src, time)))
+            shard.calls.retain(|&(src, dst, end), &mut (weight, time)| {
+                let is_dropped = |id| by_number.contains_key(&id) && drops(id, window.rounded(src, time));
+                let stays = !is_dropped(src) && !is_dropped(dst);
+                if !stays && keeps_callers && !window.has_reached(end) {
+                    shard.activities.count_forgotten(src, window.rounded(src, time), weight);
+                }
+                stays
             });
         });
         for &id in by_number.keys() {

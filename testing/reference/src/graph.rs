@@ -283,7 +283,7 @@ impl Graph {
             Some(_) if forget.before <= now => Forget { before: forget.before.saturating_sub(step - 1), ..*forget },
             _ => *forget,
         };
-        self.callers.forget(&Vec::from_iter(forgets.iter().map(whole_steps)), self.window);
+        self.callers.forget(&Vec::from_iter(forgets.iter().map(whole_steps)), self.window, rule.is_some());
         for Forget { id, mut before, keeps_later } in forgets {
             if rule == Some(Forgetting::ByCalls) && !keeps_later && now < before {
                 before = now + 1;
@@ -374,9 +374,11 @@ impl Graph {
             }
             is_same
         });
-        Snapshot::new(edges, &self.marks)
+        let activities = self.callers.activities_at(self.window);
+        let standing = activities.iter().filter(|(_, activity)| !activity.forgotten.is_empty()).map(|(&id, _)| id);
+        Snapshot::new(edges, &self.marks, standing)
             .with_notes(self.notes.clone())
-            .with_activities(self.window.seconds, self.callers.activities_at(self.window))
+            .with_activities(self.window.seconds, activities)
     }
 
     /// Applies an insert that has no id. Its fields count only if there is a window.

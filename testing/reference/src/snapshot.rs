@@ -40,11 +40,16 @@ impl Contact {
 }
 
 impl Snapshot {
-    /// The edges must be in order.
-    pub(crate) fn new(edges: Vec<Edge>, marks: &BTreeMap<VertexId, Mark>) -> Self {
+    /// The edges must be in order. Those who are `standing` are vertices even without any.
+    pub(crate) fn new(
+        edges: Vec<Edge>,
+        marks: &BTreeMap<VertexId, Mark>,
+        standing: impl Iterator<Item = VertexId>,
+    ) -> Self {
         let flagged = marks.iter().filter(|(_, mark)| **mark == Mark::Flagged).map(|(&id, _)| id);
         let mut vertices = in_parallel(edges.len(), |index| edges[index].dst);
         vertices.extend(edges.chunk_by(|one, next| one.src == next.src).map(|calls| calls[0].src).chain(flagged));
+        vertices.extend(standing);
         vertices.par_sort_unstable();
         vertices.dedup();
         vertices.shrink_to_fit();
@@ -121,7 +126,7 @@ impl Snapshot {
         self.activities.iter().map(|(&id, activity)| (id, crate::activity_totals(activity)))
     }
 
-    /// The ends of the edges and the flagged ids, ascending.
+    /// The ends of the edges, the flagged ids and the callers of forgotten numbers who have tallies, ascending.
     pub fn vertices(&self) -> &[VertexId] {
         &self.vertices
     }

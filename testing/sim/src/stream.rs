@@ -128,7 +128,10 @@ impl Stream {
     /// A record that leaves nothing of this graph.
     pub(crate) fn removal_of(graph: &Snapshot) -> Write {
         let expiries = graph.edges().iter().map(|edge| Change::Expire { src: edge.src, dst: edge.dst });
-        let changes = expiries.chain(graph.vertices().iter().map(|&id| Change::Unflag(id)));
+        // A forgotten number's caller stays a vertex without edges, until it is forgotten too.
+        let stands = |id| graph.activities().get(&id).is_some_and(|activity| !activity.forgotten.is_empty());
+        let removal = |&id| if stands(id) { Change::Forget(Forget::all(id)) } else { Change::Unflag(id) };
+        let changes = expiries.chain(graph.vertices().iter().map(removal));
         Write { record: Record::Batch(Batch::numbered(source("removal"), 0, changes)), object: None }
     }
 

@@ -5,6 +5,8 @@
 //!
 //! The bytes are stored in checkpoints. In order, they are:
 //!
+//! 0. only if its caller [stands](Activity::stands), two bytes that say so, and after their length each tick in
+//!    which a forget has taken calls, with how many;
 //! 1. the number of the first tick that has a bucket, and a byte with a bit for each such tick from there on;
 //! 2. those buckets, the handsets and the cells, each after its length;
 //! 3. the recent calls, of which the last ends first.
@@ -29,6 +31,11 @@ use self::links::StoredLink;
 use self::recent::PackedCall;
 pub use self::recent::RecentCall;
 use crate::{Time, VertexId, Window};
+
+/// No true tick is greater, and the time of no smaller one overflows.
+const TICK_MAX: u64 = 2 << Time::BITS;
+/// No other activity begins so, since its second byte would have a bit for its first bucket. Nor does a note.
+const STANDS: [u8; 2] = [0, 2];
 
 /// One caller's tallies for each of its ticks, its handsets and cells, and its calls of the last hour. This is a view of
 /// the packed bytes, and decodes only what is asked for. Wrong bytes give wrong figures, but never a panic.
@@ -87,6 +94,7 @@ impl ActivityTotals {
 
 /// Where each part of an activity lies in its bytes.
 struct Sections<'a> {
+    forgotten: &'a [u8],
     first_tick: u64,
     /// From the first tick on. One that is not in use is empty.
     buckets: [&'a [u8]; Window::TICKS],
@@ -190,6 +198,18 @@ impl<'a> Activity<'a> {
         self.bytes.is_empty()
     }
 
+    /// Whether its caller is a vertex even without an edge, because a forget has taken calls of which this still has tallies.
+    #[inline]
+    pub fn stands(self) -> bool {
+        self.bytes.starts_with(&STANDS)
+    }
+
+    /// The times of the buckets in which forgets have taken calls from its edges, in order, each with how many.
+    pub fn forgotten(self) -> impl Iterator<Item = (Time, u64)> {
+        take_forgotten(self.sections().forgotten)
+            .map(move |(tick, calls)| (self.window.earliest_call(self.caller, tick), calls))
+    }
+
     /// The buckets in use, oldest first, each with the earliest time that a call in it may have.
     pub fn buckets(self) -> impl Iterator<Item = (Time, Bucket)> {
         let Sections { first_tick, buckets, .. } = self.sections();
@@ -266,14 +286,32 @@ impl<'a> Activity<'a> {
 
     #[inline]
     fn sections(self) -> Sections<'a> {
-        /// No true tick is greater, and the time of no smaller one overflows.
-        const TICK_MAX: u64 = 2 << Time::BITS;
         let rest = &mut { self.bytes };
+        let forgotten = rest.strip_prefix(&STANDS).map_or(&[][..], |after| {
+            *rest = after;
+            varint::take_section(rest)
+        });
         let first_tick = varint::take(rest).min(TICK_MAX);
         let used = varint::take_byte(rest);
         let buckets = std::array::from_fn(|bit| if used >> bit & 1 == 1 { varint::take_section(rest) } else { &[] });
         let handsets = varint::take_section(rest);
         let cells = varint::take_section(rest);
-        Sections { first_tick, buckets, handsets, cells, recent: rest.as_chunks().0 }
+        Sections { forgotten, first_tick, buckets, handsets, cells, recent: rest.as_chunks().0 }
+    }
+}
+
+fn take_forgotten(mut bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    let next = move || (!bytes.is_empty()).then(|| (varint::take(&mut bytes).min(TICK_MAX), varint::take(&mut bytes)));
+    std::iter::from_fn(next).take(Window::TICKS)
+}
+
+#[inline]
+fn put_forgotten(bytes: &mut Vec<u8>, by_tick: impl Iterator<Item = (u64, u64)>) {
+    let mut by_tick = by_tick.peekable();
+    if by_tick.peek().is_some() {
+        bytes.extend_from_slice(&STANDS);
+        varint::put_section(bytes, |bytes| {
+            by_tick.flat_map(|(tick, calls)| [tick, calls]).for_each(|it| varint::put(bytes, it))
+        });
     }
 }

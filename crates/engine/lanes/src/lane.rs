@@ -250,10 +250,11 @@ impl Lane {
         self.edit_head(slot, |head| head.flags = head.flags & !mask | bits & mask);
     }
 
-    /// Whether an owned slot has what makes a vertex: an edge or a flag.
+    /// Whether an owned slot has what makes a vertex: an edge, a flag, or an activity that stands for edges.
     #[inline]
     pub fn exists(&self, slot: Slot) -> bool {
-        self.head(slot).is_flagged() || self.degrees(slot).all > 0
+        let head = self.head(slot);
+        head.is_flagged() || self.degrees(slot).all > 0 || (head.has_stored() && self.activity(slot).stands())
     }
 
     /// Whether it has anything to remember. One that only is cleared or has an activity is no vertex, but it keeps its

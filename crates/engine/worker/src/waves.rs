@@ -82,7 +82,7 @@ impl Waves {
                 core.apply(peers, inbox, None, wave.times).await?;
             }
             if !wave.forgets.is_empty() {
-                core.forget(peers, &wave.forgets).await?;
+                core.forget(peers, &wave.forgets, wave.keeps_callers).await?;
             }
             if let Some(plan) = wave.plan {
                 self.fallback = None;

@@ -171,7 +171,7 @@ async fn a_forgotten_numbers_calls_are_counted_by_every_way_in_and_again_for_a_r
     run(&cluster, &["forget", "id:1", "--before", &(NOW - DAY).to_string()]).unwrap();
     for (name, time, options) in [("a.csv", NOW - 6 * DAY, &[][..]), ("b.csv", NOW - 5 * DAY, &["--bulk"])] {
         let said = import(&cluster, name, &[(1, 2, time), (2, 1, time + 1), (3, 4, time + 2)], options);
-        assert!(said.contains("durable"), "{said}");
+        assert!(said.contains("Imported 1 rows") && said.contains("2 rows were left out"), "{said}");
     }
     let calls = [insert(1, 2, 1, NOW - DAY - 1), insert(1, 2, 1, NOW - DAY), insert(5, 6, 1, NOW - 6 * DAY + 1)];
     let batch = Batch::numbered(Source::new("switch").unwrap(), 0, calls);
@@ -231,4 +231,38 @@ async fn no_forgotten_number_is_let_go_and_a_forget_that_has_no_room_is_refused(
     forget(10).await.unwrap();
     apply(&cluster, "late", &[insert(10, 2, 1, 60), insert(150_009, 2, 1, 60), insert(150_010, 2, 1, 60)]).await;
     assert_eq!(pairs(&cluster).await, [[1, 2, 1], [150_010, 2, 1]]);
+}
+
+#[tokio::test]
+async fn the_calls_that_a_forget_has_taken_hide_none_that_came_without_fields() {
+    let cluster = start(&OPTIONS).await;
+    send(&cluster, "switch", &[call(1, 9, 0, 7), call(1, 9, 0, 7), call(2, 9, 0, 8), call(2, 3, 0, 8)]).await;
+    apply(&cluster, "plain", &[insert(1, 3, 1, NOW)]).await;
+    run(&cluster, &["forget", "id:9"]).unwrap();
+    let is_doubted = |src: u64| {
+        let sql = format!("SELECT count(*) FROM calls WHERE src = {src} AND time > stream_time() - 3600");
+        let answer = run(&cluster, &["query", &sql, "--json"]).unwrap_or_else(|said| said);
+        answer.contains("without fields") || answer.replace(' ', "").contains(r#""complete":false"#)
+    };
+    assert_eq!([1, 2].map(is_doubted), [true, false]);
+}
+
+#[tokio::test]
+async fn whoever_rang_only_a_forgotten_number_keeps_its_row_while_it_has_those_calls() {
+    let options = [&OPTIONS[..2], &["--until=1701000000", "--programs=suspicion,fraud,activity,recent"]].concat();
+    let mut cluster = start(&options).await;
+    let tallies = |cluster: &Cluster| {
+        run(cluster, &["verify"]).unwrap();
+        let rows = run(cluster, &["query", "SELECT id, hour_seconds FROM subscribers ORDER BY id", "--json"]).unwrap();
+        rows.parse::<Value>().unwrap()["rows"].to_string()
+    };
+    send(&cluster, "switch", &[call(1, 9, 0, 7), call(1, 9, 0, 7), call(2, 9, 0, 7), call(9, 3, 0, 8)]).await;
+    run(&cluster, &["forget", "id:9"]).unwrap();
+    assert_eq!(tallies(&cluster), "[[1,10],[2,5]]");
+    refill_after_a_kill(&cluster, "worker-0").await;
+    cluster.crash();
+    cluster.resume(&options);
+    assert_eq!(tallies(&cluster), "[[1,10],[2,5]]");
+    apply(&cluster, "later", &[insert(4, 5, 1, NOW + 9 * DAY)]).await;
+    assert_eq!(tallies(&cluster), "[[4,0],[5,0]]");
 }

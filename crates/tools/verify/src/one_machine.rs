@@ -64,7 +64,8 @@ impl OneMachine {
         let marks = graph.vertices().iter().enumerate().filter_map(|(index, &id)| {
             graph.flagged()[index].then_some(Change::Flag(id)).or(graph.cleared()[index].then_some(Change::Clear(id)))
         });
-        let mut whole = plain::Graph::of(graph.edges().iter().copied().map(Change::Insert).chain(marks));
+        let changes = graph.edges().iter().copied().map(Change::Insert).chain(marks);
+        let mut whole = plain::Graph::including(graph.vertices().iter().copied(), changes);
         if let Some(window) = graph.window().map(Window::new) {
             whole = whole.with_activities(window, |id| Some(graph.activities().get(&id)?.pack(id, window)));
         }

@@ -13,6 +13,7 @@ pub struct ActivityContents {
     pub handsets: Vec<Link>,
     pub cells: Vec<Link>,
     pub recent: Vec<RecentCall>,
+    pub forgotten: Vec<(Time, u64)>,
 }
 
 impl From<Activity<'_>> for ActivityContents {
@@ -22,6 +23,7 @@ impl From<Activity<'_>> for ActivityContents {
             handsets: activity.kept_handsets().collect(),
             cells: activity.cells().collect(),
             recent: activity.recent().collect(),
+            forgotten: activity.forgotten().collect(),
         }
     }
 }
@@ -30,10 +32,20 @@ impl ActivityContents {
     /// Leaves out the buckets that a forget drops, with their recent calls and the links that were last used in them.
     pub fn forget(&mut self, forget: Forget, window: Window) {
         self.buckets.retain(|&(time, _)| !forget.drops(time));
+        self.forgotten.retain(|&(time, _)| !forget.drops(time));
         self.handsets.retain(|link| !forget.drops(link.time));
         self.cells.retain(|link| !forget.drops(link.time));
         self.recent
             .retain(|call| !forget.drops(window.earliest_call(forget.id, window.last_tick(forget.id, call.time))));
+    }
+
+    /// Takes note that a forget has taken so many calls from its edges at this time, if it has a bucket there.
+    pub fn note_forgotten(&mut self, time: Time, calls: u64) {
+        match self.forgotten.binary_search_by_key(&time, |&(time, _)| time) {
+            Ok(at) => self.forgotten[at].1 = self.forgotten[at].1.saturating_add(calls),
+            Err(at) if self.buckets.iter().any(|bucket| bucket.0 == time) => self.forgotten.insert(at, (time, calls)),
+            Err(_) => {}
+        }
     }
 
     /// The bytes that [`Activity::new`] takes.
@@ -41,6 +53,7 @@ impl ActivityContents {
         let mut bytes = Vec::new();
         let tick = |time| window.last_tick(caller, time);
         let Some(first_tick) = self.buckets.first().map(|&(time, _)| tick(time)) else { return bytes };
+        super::put_forgotten(&mut bytes, self.forgotten.iter().map(|&(time, calls)| (tick(time), calls)));
         varint::put(&mut bytes, first_tick);
         bytes.push(self.buckets.iter().map(|&(time, _)| 1 << (tick(time) - first_tick)).sum());
         for (_, bucket) in &self.buckets {

@@ -83,6 +83,10 @@ impl ActivityEditor {
         if with_calls == 0 && first_tick == sections.first_tick {
             self.bytes.extend_from_slice(old_lasting);
         } else {
+            super::put_forgotten(
+                &mut self.bytes,
+                super::take_forgotten(sections.forgotten).filter(|&(tick, _)| tick >= next_tick),
+            );
             self.put_buckets(&sections, next_tick, [used, with_calls]);
             let ticks = [sections.first_tick, first_tick];
             may_have_other_handsets = self.put_links(sections.handsets, ticks, Activity::HANDSETS_MAX, |it| it.imei);

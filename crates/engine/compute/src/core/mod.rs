@@ -158,8 +158,13 @@ impl Core {
     }
 
     /// Follows the wave whose last record has these forgets, as [`Shard::forget`] does.
-    pub async fn forget(&mut self, peers: &mut Peers, forgets: &[Forget]) -> Result<(), EpochError> {
-        self.shard.forget(peers, forgets).await?;
+    pub async fn forget(
+        &mut self,
+        peers: &mut Peers,
+        forgets: &[Forget],
+        keeps_callers: bool,
+    ) -> Result<(), EpochError> {
+        self.shard.forget(peers, forgets, keeps_callers).await?;
         self.upkeep.serve(self.shard.store_mut());
         Ok(())
     }

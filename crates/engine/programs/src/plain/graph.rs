@@ -28,6 +28,11 @@ pub(super) struct Node {
 impl Graph {
     /// What these changes make of an empty graph that has no window. None may be a [`Change::Forget`].
     pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
+        Self::including([], changes)
+    }
+
+    /// The same, in which these are vertices whatever the changes say.
+    pub fn including(vertices: impl IntoIterator<Item = VertexId>, changes: impl IntoIterator<Item = Change>) -> Self {
         let mut edges = BTreeMap::<(VertexId, VertexId), u32>::new();
         let mut marks = BTreeMap::new();
         for change in changes {
@@ -49,7 +54,7 @@ impl Graph {
         }
 
         let flagged = marks.iter().filter(|(_, mark)| **mark == Mark::Flagged).map(|(&id, _)| id);
-        let ids = BTreeSet::from_iter(edges.keys().flat_map(|&(src, dst)| [src, dst]).chain(flagged));
+        let ids = BTreeSet::from_iter(edges.keys().flat_map(|&(src, dst)| [src, dst]).chain(flagged).chain(vertices));
         let node = |id| Node { id, mark: marks.get(&id).copied(), neighbours: Vec::new(), activity: None };
         let mut nodes = Vec::from_iter(ids.into_iter().map(node));
         for (&(src, dst), &made) in &edges {

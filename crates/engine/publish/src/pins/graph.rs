@@ -143,10 +143,17 @@ impl PinnedGraph<'_> {
         at.map(|at| self.0.ties(&self.0.vertices()[vertex as usize]).edge_pair(at)).unwrap_or_default()
     }
 
-    /// Whether it has an edge or a flag.
+    /// Whether it has an edge, a flag or an activity that stands for edges. The excerpt must have what is stored.
     #[inline]
     pub(super) fn exists(&self, vertex: Vertex) -> bool {
-        self.degree(vertex) > 0 || self.mark(vertex) == Some(Mark::Flagged)
+        self.degree(vertex) > 0 || self.mark(vertex) == Some(Mark::Flagged) || self.activity(vertex).stands()
+    }
+
+    /// The same without what is stored, and so also if it is only remembered.
+    pub(super) fn may_exist(&self, vertex: Vertex) -> bool {
+        self.degree(vertex) > 0
+            || self.mark(vertex) == Some(Mark::Flagged)
+            || self.0.vertices()[vertex as usize].head.has_stored()
     }
 
     #[inline]

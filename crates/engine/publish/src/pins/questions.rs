@@ -20,7 +20,7 @@ pub(super) fn request_for(query: &PinnedQuery, page_items_max: usize) -> Option<
     };
     match query {
         PinnedQuery::Edges { cursor, .. } => stretch(Vertices::Owned, cursor, Wanted::CONTACTS),
-        PinnedQuery::Owners { cursor, .. } => stretch(Vertices::Owned, cursor, Wanted::HEADS),
+        PinnedQuery::Owners { cursor, .. } => stretch(Vertices::Owned, cursor, Wanted::STORED),
         PinnedQuery::Marked { cursor, .. } => stretch(Vertices::Marked, cursor, Wanted::HEADS),
         PinnedQuery::NotedMarks { cursor, .. } => stretch(Vertices::Marked, cursor, Wanted::STORED),
         PinnedQuery::Activities { cursor, .. } | PinnedQuery::PackedActivities { cursor, .. } => {
@@ -166,7 +166,7 @@ impl Questioned<'_> {
     }
 
     fn contacts(&self, vertex: Vertex, from: VertexId, limit: usize) -> Option<Contacts> {
-        let graph = Some(&self.graph).filter(|graph| graph.exists(vertex))?;
+        let graph = Some(&self.graph).filter(|graph| graph.may_exist(vertex))?;
         let contact = |(id, other)| {
             let (edges, common) = graph.tie(vertex, other);
             Contact {

@@ -315,10 +315,14 @@ fn omitted_calls(activity: Activity<'_>, now: Time) -> impl Iterator<Item = (boo
     capped.into_iter().chain(aged)
 }
 
-/// The time of a caller's latest call without fields, rounded down: its edges then count more than its bucket does.
+/// The time of a caller's latest call without fields, rounded down: its edges then count more than its bucket does,
+/// less the calls that forgets have taken from them.
 fn latest_plain_call(pinned: &Pinned, graph: &PinnedGraph<'_>, slot: Vertex) -> Option<Time> {
     let now = pinned.published.summary.stream_time.time;
-    let records = || graph.activity(slot).buckets().map(|(start, bucket)| (start, bucket.records()));
+    let activity = graph.activity(slot);
+    let forgotten = |start| activity.forgotten().find(|it| it.0 == start).map_or(0, |(_, calls)| calls);
+    let records =
+        || activity.buckets().map(|(start, bucket)| (start, bucket.records().saturating_sub(forgotten(start))));
     let made: u64 = graph.neighbours(slot).map(|(_, weights)| u64::from(weights.made)).sum();
     if made <= records().map(|(_, count)| count).sum() {
         return None;

@@ -148,6 +148,7 @@ impl Editor<'_> {
             return;
         }
         let after = view(MarkNote::split(edited.bytes).1);
+        let may_vanish = before.stands() && !after.stands();
         if !changes.is_everything && before.bytes() != after.bytes() {
             changes.note_activity(slot, [before, after], &edited);
         }
@@ -157,7 +158,7 @@ impl Editor<'_> {
         let checksum = lane.set_stored(slot, edited.bytes);
         ledger.counts.count_activity(Sign::ADD, vertex.id, StoredActivity { bytes: edited.bytes, checksum });
         // A slot that only its activity kept must be freed, and its home must hear of that.
-        if edited.bytes.is_empty() && !lane.is_remembered(slot) {
+        if may_vanish || (edited.bytes.is_empty() && !lane.is_remembered(slot)) {
             self.touch(slot);
         }
     }

@@ -6,7 +6,7 @@
 use itertools::izip;
 use tidewater_exchange::{Channel, Outbox, Peers};
 use tidewater_host::Post;
-use tidewater_lanes::{Edit, Lane, MINUTE, Slot, Store, TimedWeight};
+use tidewater_lanes::{Clock, Edit, Lane, MINUTE, Slot, Store, TimedWeight};
 use tidewater_model::{Activity, ActivityContents, Edited, Forget, Time, Window};
 use tidewater_protocol::error::EpochError;
 
@@ -25,10 +25,24 @@ struct Doomed {
 impl Shard {
     /// Follows the wave whose last record has these forgets. Every worker calls this with all of them. If they end very
     /// many calls, every vertex is [regarded as created](Self::regard_all_as_created).
-    pub async fn forget(&mut self, peers: &mut Peers, forgets: &[Forget]) -> Result<(), EpochError> {
+    ///
+    /// With `keeps_callers`, whoever loses calls and has tallies of them [stands](Activity::stands), and so stays in every rule.
+    pub async fn forget(
+        &mut self,
+        peers: &mut Peers,
+        forgets: &[Forget],
+        keeps_callers: bool,
+    ) -> Result<(), EpochError> {
         let forgets = one_for_each_number(forgets);
         let found =
             self.lanes.map(doomed_by_lane(&self.store, &forgets), |lane, doomed| find(&self.store, lane, doomed));
+        if keeps_callers {
+            let clock = Clock { window: self.store.lanes()[0].window(), now: self.store.now() };
+            self.edit_all(|mut editor| {
+                let by_caller = found[editor.lane.number()].chunk_by(|one, next| one.caller == next.caller);
+                by_caller.for_each(|found| editor.note_forgotten(clock, found));
+            });
+        }
         let part_edges = expiry_part_edges_max(peers, self.counts().edges_out).div_ceil(self.lanes.count()).max(1);
         let mut parts = Vec::from_iter(found.iter().map(|found| found.chunks(part_edges)));
         let mut endings = Post::new(&self.lanes);
@@ -128,16 +142,37 @@ impl Editor<'_> {
     fn forget_activity(&mut self, forget: Forget) {
         let is_here = self.lane.layout().lane_of_id(forget.id) == self.lane.number();
         let slot = is_here.then(|| self.lane.find(forget.id)).flatten();
-        let Some(slot) = slot.filter(|&slot| self.lane.head(slot).is_owned() && self.lane.head(slot).has_stored())
-        else {
+        if let Some(slot) = slot.filter(|&slot| self.lane.head(slot).is_owned()) {
+            self.change_activity(slot, |contents, window| contents.forget(forget, window));
+        }
+    }
+
+    /// The edges must be one caller's, and still have their calls.
+    fn note_forgotten(&mut self, clock: Clock, found: &[Found]) {
+        let (lane, caller, mut lost) = (&*self.lane, found[0].caller, Vec::new());
+        for &Found { callee, side, .. } in found {
+            if let (Side::Caller { ticks }, Some(at)) = (side, lane.find_tie(caller, callee)) {
+                let edges = lane.edge_pair(caller, lane.ties(caller).get(at));
+                let [all, left] =
+                    [edges, Edit::EndTicks(ticks).apply(edges)].map(|it| clock.calls(lane.head(caller).id(), it.made));
+                lost.extend(all.into_iter().filter(|calls| !left.contains(calls)));
+            }
+        }
+        self.change_activity(caller, |contents, _| {
+            lost.iter().for_each(|&(weight, time)| contents.note_forgotten(time, weight.into()));
+        });
+    }
+
+    fn change_activity(&mut self, slot: Slot, change: impl FnOnce(&mut ActivityContents, Window)) {
+        if !self.lane.head(slot).has_stored() {
             return;
-        };
+        }
         let mut bytes = Vec::new();
         self.replace_stored(slot, |note, old| {
             let (bytes, mut contents) = (&mut bytes, ActivityContents::from(old));
-            contents.forget(forget, old.window());
-            let packed = contents.pack(forget.id, old.window());
-            let next_end = Activity::new(forget.id, old.window(), &packed).next_recent_end();
+            change(&mut contents, old.window());
+            let packed = contents.pack(old.caller(), old.window());
+            let next_end = Activity::new(old.caller(), old.window(), &packed).next_recent_end();
             *bytes = [note, &packed].concat();
             Edited {
                 has_lasting_changed: true,

@@ -375,7 +375,7 @@ impl LogApplier {
             | Record::ConsistencyCheck
             | Record::Restored => true,
         };
-        let (mut forgotten, mut forgets) = (None, Vec::new());
+        let (mut forgotten, mut forgets, mut keeps_callers) = (None, Vec::new(), false);
         while forgets.is_empty()
             && let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer))
         {
@@ -403,6 +403,7 @@ impl LogApplier {
             if chunks.is_empty() && matches!(logged.record, Record::Bulk(_)) {
                 forgotten = self.sequencer.forgotten().cloned();
             }
+            keeps_callers = matches!(&logged.record, Record::Batch(batch) if batch.forgetting.is_some());
             let note = if let Record::Batch(batch) = &mut logged.record { batch.note.take() } else { None };
             let apply = |update: Change, fields| {
                 match &note {
@@ -425,7 +426,7 @@ impl LogApplier {
         }
         let times = time_before..self.sequencer.stream_time();
         let (is_full_run, forgotten) = (self.full_run.is_some(), forgotten.filter(|_| !chunks.is_empty()));
-        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, forgotten, forgets, times, plan: None })
+        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, forgotten, forgets, keeps_callers, times, plan: None })
     }
 
     /// Fails unless the record that has just been entered is an undo just if this epoch has foreseen one there.

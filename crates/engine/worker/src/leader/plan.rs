@@ -25,6 +25,8 @@ pub(crate) struct Wave {
     pub forgotten: Option<Arc<Forgotten>>,
     /// Those of the wave's last record. They take effect after all else.
     pub forgets: Vec<Forget>,
+    /// Whether the callers of those numbers stay vertices, as they did not in earlier releases.
+    pub keeps_callers: bool,
     /// Stream time before the wave, and after it.
     pub times: Range<Time>,
     /// Comes with the last wave.

@@ -115,6 +115,7 @@ impl Preview {
             chunks,
             forgotten: None,
             forgets: Vec::new(),
+            keeps_callers: false,
             times: 0..0,
             plan: None,
         };
