@@ -20,4 +20,5 @@ For a true gap we first had `advance DATE` move stream time, and then lower `unt
 ## What remains
 
 - A stream's lone call that is less than a window ahead ends calls early, and several such can walk through a window. No rule on the log can tell them from a thin history. With `--until` the graph at that date is right all the same.
+- An undo that leaves only old calls makes a replay of the cluster again. A forget that was sent meanwhile, while a file of today was in, keeps the clock's date, and the calls that it keeps out are counted.
 - A cluster whose files have all been undone may move its window back. A stream's very first call that is on its way at that moment is not fenced out, as it is in a new cluster.

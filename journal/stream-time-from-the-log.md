@@ -18,6 +18,11 @@ Whatever depends on stream time is worked out from the log, at the record's own 
 
 The leader never uses the second dating, since its replay leaves the file out. So a mistake there can spoil a count, but no graph.
 
+## A file that is replaced
+
+At first a replaced file dated no forget, like one that is undone. A tester then mended one row of a file, and all calls of a number that had been forgotten since came back, because the new rows are logged after the forget.
+To keep the old file's date would drop a new owner's calls if that date was the mistake. To take the new file's could raise the date, and drop calls that had been acknowledged. So the earlier of the two counts.
+
 ## A forget with a time
 
 A step of the window holds calls of both owners as one count, and nothing can part them afterwards.

@@ -35,10 +35,13 @@ pub struct Graph {
     /// What it was told is undone, and what the records so far have said is.
     withheld: Vec<Undone>,
     undone: Vec<Undone>,
+    /// The latest call so far of each source that is withheld.
+    withheld_until: BTreeMap<String, Time>,
 }
 
-/// A source, and the positions at which its inserts count for nothing once the last of them has been reached.
-pub type Undone = (Source, Range<Position>);
+/// A source, and the positions at which its inserts count for nothing once the last of them has been reached. A stage
+/// also has the time of its file's latest call.
+pub type Undone = (Source, Range<Position>, Time);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Window {
@@ -86,6 +89,7 @@ impl Graph {
             position: 0,
             withheld: Vec::new(),
             undone: Vec::new(),
+            withheld_until: BTreeMap::new(),
         }
     }
 
@@ -107,12 +111,29 @@ impl Graph {
 
     fn is_withheld(&self, source: &Source) -> bool {
         let is_undone =
-            self.withheld.iter().any(|(file, positions)| file == source && positions.contains(&self.position));
+            self.withheld.iter().any(|(file, positions, _)| file == source && positions.contains(&self.position));
         // Staged rows count once a replacement has ended their stage, until their file is undone.
         match source.as_str().strip_prefix("staged:").filter(|file| file.starts_with("import:")) {
-            Some(staged) => !is_undone || self.withheld.iter().any(|(file, _)| file.as_str() == staged),
+            Some(staged) => !is_undone || self.withheld.iter().any(|(file, ..)| file.as_str() == staged),
             None => is_undone,
         }
+    }
+
+    fn note_withheld(&mut self, source: &Source, time: Option<Time>) {
+        let latest = self.withheld_until.entry(source.as_str().into()).or_default();
+        *latest = time.unwrap_or(0).max(*latest);
+    }
+
+    /// The latest call of what takes a file's place after this position. It is 0 if the file is just undone.
+    fn latest_in_place_of(&self, file: &str, after: Position) -> Time {
+        let undos =
+            self.withheld.iter().filter(|(source, positions, _)| source.as_str() == file && positions.end > after);
+        let Some(undo) = undos.map(|(_, positions, _)| positions.end).min() else { return Time::MAX };
+        let stages = self.withheld.iter().filter(|(_, positions, _)| positions.end == undo);
+        let latest = |(stage, _, time): &Undone| {
+            Some(self.latest_in_place_of(stage.as_str().strip_prefix("staged:")?, undo).min(*time))
+        };
+        stages.filter_map(latest).max().unwrap_or(0)
     }
 
     /// Skips the log up to `position`, where stream time was `time` and these ids had been seen. The graph as of there
@@ -225,6 +246,9 @@ impl Graph {
                         continue;
                     }
                     let is_withheld = matches!(update.change, Change::Insert(_)) && self.is_withheld(source);
+                    if is_withheld {
+                        self.note_withheld(source, update.change.call_time());
+                    }
                     if !self.ids.supply(source, update, batch.imported) {
                         skipped.extend(update.change.call_time());
                     } else if !is_withheld && self.admit(update.change, fields, dating) {
@@ -249,6 +273,9 @@ impl Graph {
                         new_rows += 1;
                     }
                 }
+                if !counts && new_rows > 0 {
+                    self.note_withheld(&chunk.source, chunk.latest);
+                }
                 if let Some((_, times)) =
                     chunk.imported.filter(|_| new_rows > 0 && self.ids.spans.is_stream(&chunk.source))
                 {
@@ -261,8 +288,13 @@ impl Graph {
             Record::Advance(time) => self.advance(*time),
             Record::Omitted(_) | Record::ConsistencyCheck | Record::Restored => {}
             Record::Source(change) => {
-                let undone = change.undone_sources().into_iter();
-                self.undone.extend(undone.map(|file| (file.source, file.began..self.position)));
+                for file in change.undone_sources() {
+                    let latest = self.withheld_until.remove(file.source.as_str());
+                    let staged = file.source.as_str().strip_prefix("staged:");
+                    self.withheld_until.extend(staged.map(String::from).zip(latest));
+                    let time = staged.map_or(0, |_| file.closed_below as Time);
+                    self.undone.push((file.source, file.began..self.position, time));
+                }
                 self.ids.apply(self.position, change);
             }
         }
@@ -284,6 +316,10 @@ impl Graph {
             _ => *forget,
         };
         self.callers.forget(&Vec::from_iter(forgets.iter().map(whole_steps)), self.window, rule.is_some());
+        // A file that is replaced still dates them, but no later than its replacement would have.
+        let files = self.withheld_until.iter().filter(|(source, _)| !source.starts_with("staged:"));
+        let now =
+            files.map(|(file, &time)| self.latest_in_place_of(file, self.position).min(time)).fold(now, Time::max);
         for Forget { id, mut before, keeps_later } in forgets {
             if rule == Some(Forgetting::ByCalls) && !keeps_later && now < before {
                 before = now + 1;

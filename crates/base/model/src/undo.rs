@@ -31,6 +31,7 @@ pub struct UndoneFile {
     /// The record that made it known. The source's inserts from there to the undo count for nothing.
     pub began: Position,
     /// The ids below this are closed, so no row that is still on its way counts. A new import has the ids from here on.
+    /// A [stage that is ended](SourceChange::undone_sources) closes none, and has the time of its file's latest call here.
     pub closed_below: u64,
 }
 
@@ -47,8 +48,10 @@ impl SourceChange {
     pub fn undone_sources(&self) -> Vec<UndoneFile> {
         let mut undone = self.undo().map_or_else(Vec::new, |undo| undo.files.clone());
         if let (Self::Replace { files, .. }, Some(began)) = (self, undone.iter().map(|file| file.began).min()) {
-            let stages = files.iter().filter_map(|(source, _)| KnownFile::stage_of(source));
-            undone.extend(stages.map(|source| UndoneFile { source, began, closed_below: 0 }));
+            undone.extend(files.iter().filter_map(|(source, file)| {
+                let closed_below = file.index.map_or(0, |index| index.latest.into());
+                Some(UndoneFile { source: KnownFile::stage_of(source)?, began, closed_below })
+            }));
         }
         undone
     }

@@ -132,6 +132,23 @@ impl Timeline {
         self.imported = self.counted_steps().map(|step| step.1).max();
     }
 
+    /// The time of a file's latest call, or 0.
+    pub fn latest_of(&self, file: &Source) -> Time {
+        self.steps_of(file).map(|step| step.1).max().unwrap_or(0)
+    }
+
+    pub(super) fn steps_of(&self, file: &Source) -> impl Iterator<Item = (Position, Time)> {
+        self.files.get(file).into_iter().flatten().copied()
+    }
+
+    /// Has a file date the forgets that those which it replaces have dated, but no later than its own latest call.
+    pub(super) fn inherit(&mut self, file: &Source, replaced: &[(Position, Time)]) {
+        let own = self.latest_of(file);
+        let Some(steps) = self.files.get_mut(file) else { return };
+        steps.extend(replaced.iter().map(|&(position, time)| (position, time.min(own))));
+        accumulate(steps);
+    }
+
     fn counted_steps(&self) -> impl Iterator<Item = (Position, Time)> {
         let counted = self.files.iter().filter(|(source, _)| KnownFile::staged_under(source).is_none());
         counted.flat_map(|(_, steps)| steps).copied()
@@ -141,8 +158,7 @@ impl Timeline {
     pub(super) fn date_again(&mut self) {
         let mut steps = Vec::from_iter(self.counted_steps());
         let Some(forgotten) = self.forgotten.as_mut().filter(|_| !self.provisional.is_empty()) else { return };
-        steps.sort_unstable();
-        (1..steps.len()).for_each(|at| steps[at].1 = steps[at].1.max(steps[at - 1].1));
+        accumulate(&mut steps);
         let forgotten = Arc::make_mut(forgotten);
         for (&id, &Provisional { position, earliest, latest }) in self.provisional.iter() {
             let imported = steps[..steps.partition_point(|step| step.0 < position)].last().map_or(0, |step| step.1);
@@ -157,6 +173,12 @@ impl Timeline {
         forgotten.expire(latest_expired);
         Arc::make_mut(&mut self.provisional).retain(|&id, _| forgotten.time_of(id) > 0);
     }
+}
+
+/// Puts steps in order, each with the latest time so far.
+fn accumulate(steps: &mut [(Position, Time)]) {
+    steps.sort_unstable();
+    (1..steps.len()).for_each(|at| steps[at].1 = steps[at].1.max(steps[at - 1].1));
 }
 
 #[cfg(test)]

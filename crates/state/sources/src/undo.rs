@@ -97,6 +97,7 @@ impl Sources {
     ) {
         // What a stream has skipped for the old files is now the new ones' to keep.
         let is_relied_on = undo.files.iter().any(|file| self.file_history.relied_on.contains(&file.source));
+        let replaced = Vec::from_iter(undo.files.iter().flat_map(|file| self.timeline.steps_of(&file.source)));
         self.undo(position, undo);
         for (source, span) in spans {
             self.supply.widen(&source, span);
@@ -105,6 +106,7 @@ impl Sources {
         for (source, file) in files.iter().filter(|(_, file)| file.rows() > 0) {
             self.admit(source, 0..=file.rows() - 1);
             self.timeline.end_stage(source);
+            self.timeline.inherit(source, &replaced);
         }
         self.note_files(position, position, files);
     }

@@ -152,6 +152,27 @@ async fn after_an_undo_a_forgets_date_and_every_count_are_those_of_a_cluster_tha
 }
 
 #[tokio::test]
+async fn a_replacement_brings_no_forgotten_number_back_and_takes_a_wrong_date_off_its_forget() {
+    let cluster = start(&OPTIONS).await;
+    import(&cluster, "a.csv", &[(1, 2, NOW - DAY), (3, 4, NOW - DAY + 9)], &[]);
+    run(&cluster, &["forget", "id:1"]).unwrap();
+    for (name, old, time) in [("b.csv", "a.csv", NOW - 4 * DAY), ("c.csv", "b.csv", NOW - 5 * DAY)] {
+        import(&cluster, name, &[(1, 2, time), (3, 5, time + 9)], &["--replaces", old]);
+        assert_eq!(pairs(&cluster).await, [[3, 5, 1]]);
+        run(&cluster, &["verify"]).unwrap();
+    }
+    let send_both = async |source: &str| {
+        let calls = [insert(1, 6, 1, NOW - 6 * DAY), insert(1, 7, 1, NOW - 4 * DAY - 9)];
+        let batch = Batch::numbered(Source::new(source).unwrap(), 0, calls);
+        cluster.client().write_with(&batch, counting()).await.unwrap().forgotten
+    };
+    assert_eq!((send_both("first").await, pairs(&cluster).await), (1, vec![[1, 7, 1], [3, 5, 1]]));
+    run(&cluster, &["imports", "undo", "c.csv"]).unwrap();
+    assert_eq!((send_both("second").await, pairs(&cluster).await), (0, vec![[1, 6, 2], [1, 7, 2]]));
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
 async fn a_forget_is_dated_by_the_calls_before_it_in_the_log_though_no_superstep_has_shown_them() {
     let cluster = start(&OPTIONS).await;
     apply(&cluster, "first", &[insert(3, 4, 1, NOW - 6 * DAY)]).await;

@@ -305,6 +305,16 @@ async fn one_row_of_today_shuts_no_history_out_and_an_undo_frees_the_window() {
 }
 
 #[tokio::test]
+async fn a_replay_is_guarded_again_once_the_file_that_ended_it_is_undone() {
+    let cluster = start(&OPTIONS[..2]).await;
+    send(&cluster, Way::File, 1, &week()).await.unwrap();
+    send(&cluster, Way::File, 2, &[now() - DAY]).await.unwrap();
+    run(&cluster, &["imports", "undo", "calls-2"]).unwrap();
+    send(&cluster, Way::Batches, 3, &[now()]).await.unwrap_err();
+    assert_eq!(calls_to(&cluster, 1).await, CALLS);
+}
+
+#[tokio::test]
 async fn a_replay_that_catches_up_goes_on_with_live_calls_by_itself() {
     let cluster = start(&OPTIONS[..2]).await;
     for (callee, days) in (1..).zip([40, 20, 11, 5, 0]) {

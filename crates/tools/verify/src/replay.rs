@@ -43,9 +43,9 @@ pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Re
             Some(pass) => (pass, None),
             None => {
                 let (graph, saved, log) = load_oldest(client, held, cutoff).await?;
-                let has_rows = undone.iter().any(|(_, positions)| positions.start <= saved && saved < positions.end);
+                let has_rows = undone.iter().any(|(_, positions, _)| positions.start <= saved && saved < positions.end);
                 ensure!(!has_rows, "an import has been undone meanwhile; try again");
-                undone.retain(|(_, positions)| positions.end > saved);
+                undone.retain(|(_, positions, _)| positions.end > saved);
                 (apply(graph.withholding(undone), log, saved).await?, Some(saved))
             }
         };

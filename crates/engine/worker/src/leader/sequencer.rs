@@ -9,8 +9,8 @@ use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::time_jump::TimeJumpState;
 use tidewater_model::{
-    Batch, BulkChunk, Change, Dating, Edge, Fields, Forgotten, Inserts, Position, Record, Sender, Source, SourceChange,
-    Time, UndoneFile, Window,
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Forgotten, Inserts, KnownFile, Position, Record, Sender, Source,
+    SourceChange, Time, UndoneFile, Window,
 };
 use tidewater_protocol::control::LoggedUndo;
 use tidewater_protocol::log_mismatch::running_checksum;
@@ -79,6 +79,17 @@ impl AdmittedChunk {
         });
         rows
     }
+}
+
+/// The latest call of the files that the first of these undos brings, as far as the others leave or replace those.
+fn latest_replacing(undos: &[LoggedUndo]) -> Time {
+    let new = undos[0].files.iter().filter_map(|stage| {
+        let file = KnownFile::staged_under(&stage.source)?;
+        let next =
+            undos.iter().position(|undo| undo.files.iter().any(|it| it.source.as_str() == file)).filter(|&at| at > 0);
+        Some((stage.closed_below as Time).min(next.map_or(Time::MAX, |at| latest_replacing(&undos[at..]))))
+    });
+    new.max().unwrap_or(0)
 }
 
 fn new_rows(chunk: &BulkChunk, repeats: &[RangeInclusive<u64>]) -> u64 {
@@ -265,6 +276,19 @@ impl Sequencer {
         UndoneFile::withhold(source, self.position(), self.undos_ahead.iter().flat_map(|undo| &undo.files))
     }
 
+    /// How far the files that are to be replaced have come. A replacement stands where they stood, so they still date a
+    /// forget, but no later than its own latest call.
+    fn time_of_replaced(&self) -> Time {
+        let times = self.undos_ahead.iter().enumerate().flat_map(|(at, undo)| {
+            let is_old =
+                |file: &&UndoneFile| KnownFile::staged_under(&file.source).is_none() && file.began <= self.position();
+            let latest =
+                undo.files.iter().filter(is_old).map(|file| self.sources.timeline().latest_of(&file.source)).max();
+            latest.map(|latest| latest.min(latest_replacing(&self.undos_ahead[at..])))
+        });
+        times.max().unwrap_or(0)
+    }
+
     /// Moves on to the next record, whose bytes have this checksum.
     pub fn reach(&mut self, position: Position, checksum: u64) {
         (self.position, self.last_checksum) = (CrossChecked::new(position), checksum);
@@ -398,8 +422,8 @@ impl Sequencer {
         }
         drop(forgotten);
         if !forgets.is_empty() {
-            let position = self.position();
-            Arc::make_mut(&mut self.sources).timeline_mut().forget(position, &forgets, forgetting, time_before);
+            let (position, time) = (self.position(), time_before.max(self.time_of_replaced()));
+            Arc::make_mut(&mut self.sources).timeline_mut().forget(position, &forgets, forgetting, time);
         }
         self.expire_indexes(time_before, settings.window.map(Window::new));
         admitted.map(|(_, chunk)| chunk)

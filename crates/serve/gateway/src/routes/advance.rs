@@ -66,7 +66,7 @@ pub async fn advance(
 }
 
 /// If all of a cluster's calls have been undone, its window may go anywhere again, as if it had never had them.
-pub(super) async fn free_window_if_empty(cluster: &Cluster, control: &Control) -> Result<(), Refusal> {
+async fn free_window_if_empty(cluster: &Cluster, control: &Control) -> Result<(), Refusal> {
     let is_emptied = |sources: &Sources| {
         let files = sources.file_standings();
         sources.timeline().latest().is_none() && !files.is_empty() && files.iter().all(|it| it.file.is_undone())
@@ -74,6 +74,20 @@ pub(super) async fn free_window_if_empty(cluster: &Cluster, control: &Control) -
     let outcomes = cluster.outcomes().await?;
     if outcomes.stream_time() == 0 && outcomes.look(cluster.confirmed_end().await?, is_emptied).await?.1 {
         order_in_time(control.change_window_end(|end| Ok::<_, Infallible>(end.emptied()))).await?.ok();
+    }
+    Ok(())
+}
+
+/// Has the window's end follow an undo: the cluster may have no calls left, or be a replay that was not over after all.
+pub(super) async fn follow_undo(cluster: &Cluster, control: &Control) -> Result<(), Refusal> {
+    free_window_if_empty(cluster, control).await?;
+    let dates = cluster.connected().and_then(|reader| reader.dates());
+    let Some(bounds) = dates.filter(|it| it.until == Until::Now && it.bounds.take_old_calls).map(|it| it.bounds) else {
+        return Ok(());
+    };
+    let (_, latest) = cluster.outcomes().await?.look(0, |sources| sources.timeline().latest()).await?;
+    if latest.is_some_and(|time| Some(time) <= bounds.window.latest_expired(bounds.until)) {
+        order_in_time(control.change_window_end(|end| Ok::<_, Infallible>(end.replaying_again()))).await?.ok();
     }
     Ok(())
 }

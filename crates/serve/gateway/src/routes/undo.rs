@@ -101,7 +101,7 @@ pub async fn undo(
         }
     };
     let position = in_time(logging).await.map_err(Refusal::in_doubt)?.ok_or_else(outdated)?;
-    super::advance::free_window_if_empty(&cluster, writer.control()).await.map_err(Refusal::in_doubt)?;
+    super::advance::follow_undo(&cluster, writer.control()).await.map_err(Refusal::in_doubt)?;
     Ok(Json(Undone { position, files }))
 }
 

@@ -53,6 +53,14 @@ impl WindowEnd {
         Self { until: if self.until == Until::NowOnceReplayed { Until::Now } else { self.until }, has_calls: false }
     }
 
+    /// What it is once an undo has left only calls that are older than the window.
+    pub fn replaying_again(self) -> Self {
+        Self {
+            until: if self.until == Until::Now && self.has_calls { Until::NowOnceReplayed } else { self.until },
+            ..self
+        }
+    }
+
     /// Where it is after an operator's order.
     pub fn advanced(self, to: Until, present: Time) -> Result<Self, AdvanceError> {
         let back = AdvanceError::Back { from: self.until, to };
