@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidewater_model::{
     Batch, BulkChunk, Change, Edge, Forget, Forgetting, Import, Record, Source, SourceChange, Time, Update, VertexId,
-    reserved_ids,
+    Window, reserved_ids,
 };
 use tidewater_reference::Snapshot;
 
@@ -125,14 +125,20 @@ impl Stream {
         write
     }
 
-    /// A record that leaves nothing of this graph.
+    /// A record that leaves no edge or flag of this graph.
     pub(crate) fn removal_of(graph: &Snapshot) -> Write {
         let expiries = graph.edges().iter().map(|edge| Change::Expire { src: edge.src, dst: edge.dst });
-        // A forgotten number's caller stays a vertex without edges, until it is forgotten too.
-        let stands = |id| graph.activities().get(&id).is_some_and(|activity| !activity.forgotten.is_empty());
-        let removal = |&id| if stands(id) { Change::Forget(Forget::all(id)) } else { Change::Unflag(id) };
-        let changes = expiries.chain(graph.vertices().iter().map(removal));
+        let changes = expiries.chain(graph.vertices().iter().map(|&id| Change::Unflag(id)));
         Write { record: Record::Batch(Batch::numbered(source("removal"), 0, changes)), object: None }
+    }
+
+    /// A record that takes stream time just to where the last calls that forgets took from this graph would have ended.
+    /// Until then their callers are vertices without edges.
+    pub(crate) fn end_of_forgotten_calls(graph: &Snapshot) -> Option<Write> {
+        let window = Window::new(graph.window()?);
+        let activities = graph.activities().iter();
+        let ends = activities.flat_map(|(&id, it)| it.forgotten.iter().map(move |&(time, _)| window.end(id, time)));
+        Some(Write { record: Record::Advance(ends.max()?.try_into().unwrap_or(Time::MAX)), object: None })
     }
 
     /// Records in which a star just becomes a hub, gains a few spokes one by one, and stops being a hub at the very

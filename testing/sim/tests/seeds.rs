@@ -230,7 +230,8 @@ fn a_replica_that_stays_down_stops_holding_the_log_back() {
 
 #[test]
 fn forgotten_numbers_lose_what_the_reference_says_with_faults_and_without() {
-    passes(Scenario::CalmForgets, 40, &["activities checked", "moves", "hubs demoted"]);
+    let reached = ["activities checked", "moves", "hubs demoted", "callers that outlasted their edges"];
+    passes(Scenario::CalmForgets, 40, &reached);
     passes(Scenario::StormForgets, 30, &["activities checked", "repairs"]);
 }
 

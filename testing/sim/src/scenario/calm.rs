@@ -56,6 +56,11 @@ pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
     let removal = Stream::removal_of(&Oracle::new(cluster).as_of(world.updates.end()).graph);
     step(cluster, &mut progress, vec![removal], vec![Question::Export]).await?;
     drain(cluster, &mut progress).await?;
+    if let Some(advance) = Stream::end_of_forgotten_calls(&Oracle::new(cluster).as_of(world.updates.end()).graph) {
+        world.observer.count("callers that outlasted their edges", 1_u64);
+        step(cluster, &mut progress, vec![advance], vec![Question::Export]).await?;
+        drain(cluster, &mut progress).await?;
+    }
     world.sleep(Duration::from_secs(1)).await;
     covered(cluster)
 }
