@@ -36,6 +36,8 @@ A step of the window holds calls of both owners as one count, and nothing can pa
 
 The look and the record are two steps. If the cluster's first later call comes between them, the gateway looks again and answers 409. An old owner's late call that lands between them, in that very step, stays and is not reported. To close that, the log would need a record that watches the number before the look.
 
+The look sees only the present graph. A tester let a misdated file end the step, sent the forget and undid the file, and the old owner's calls were back. So a time is also refused if its step had anybody's calls, and has left the window but not by the [settled time](replacing-a-file.md). That refuses some forgets in a replay of files that would have done no harm, for as long as those can be undone. `forgetting::a_forget_with_a_time_is_refused_while_an_undo_could_bring_back_calls_that_it_cannot_place` shows it.
+
 ## Room for forgotten numbers
 
 They were capped at 100,000, silently. Now a gateway refuses a forget beyond a tenth of the leader's memory limit. Two gateways can pass that by the batches that they have in flight, and nothing is let go then either.

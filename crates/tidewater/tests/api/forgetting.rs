@@ -173,6 +173,23 @@ async fn a_replacement_brings_no_forgotten_number_back_and_takes_a_wrong_date_of
 }
 
 #[tokio::test]
+async fn a_forget_with_a_time_is_refused_while_an_undo_could_bring_back_calls_that_it_cannot_place() {
+    let cluster = start(&[&OPTIONS[..], &["--take-old-calls"]].concat()).await;
+    let handover = NOW - 40 * DAY;
+    let forget = |id, time: u32| run(&cluster, &["forget", id, "--before", &time.to_string()]);
+    import(&cluster, "first.csv", &[(1, 2, handover - 1), (1, 3, handover)], &["--wait"]);
+    import(&cluster, "wrong.csv", &[(8, 9, NOW - DAY)], &["--wait"]);
+    assert!(forget("id:1", handover).unwrap_err().contains("an undo"));
+    // No call was ever near this time.
+    forget("id:4", handover - 9 * DAY).unwrap();
+    // And after a stream's call, no undo can take stream time back.
+    apply(&cluster, "switch", &[insert(6, 7, 1, NOW)]).await;
+    forget("id:1", handover).unwrap();
+    run(&cluster, &["imports", "undo", "wrong.csv"]).unwrap();
+    assert_eq!(pairs(&cluster).await, [[6, 7, 1]]);
+}
+
+#[tokio::test]
 async fn a_forget_is_dated_by_the_calls_before_it_in_the_log_though_no_superstep_has_shown_them() {
     let cluster = start(&OPTIONS).await;
     apply(&cluster, "first", &[insert(3, 4, 1, NOW - 6 * DAY)]).await;

@@ -14,6 +14,7 @@ use tidewater_protocol::memory::forgotten_max;
 use tidewater_protocol::sources::{Intent, Sources};
 
 use super::Logged;
+use super::indexes::read_files;
 use crate::budget::Account;
 use crate::cluster::Cluster;
 use crate::parse::{CLOCKS_ADVICE, CLOCKS_IN_DOUBT};
@@ -110,11 +111,16 @@ impl Forgets {
         };
         let (position, Some((has_room, open, stream_time))) = outcomes.look(end, look).await? else { return Ok(()) };
         let refusal = if has_room {
-            let (doubtful, ahead) = open.into_iter().partition(|forget| forget.may_keep_calls(stream_time));
+            let (doubtful, ahead): (Vec<_>, _) = open.into_iter().partition(|it| it.may_keep_calls(stream_time));
             self.ahead = ahead;
-            let Some(forget) = find_unplaced(pins, account, position, window, doubtful).await? else { return Ok(()) };
-            let row = self.rows.iter().find(|(_, own)| *own == forget).map_or(1, |(row, _)| *row);
-            Refusal::bad_row(row, explain_unplaced(forget, window))
+            let (forget, why) = match find_hidden(cluster, position, stream_time, &doubtful).await? {
+                Some(forget) => (forget, explain_hidden(forget)),
+                None => match find_unplaced(pins, account, position, window, doubtful).await? {
+                    Some(forget) => (forget, explain_unplaced(forget, window)),
+                    None => return Ok(()),
+                },
+            };
+            Refusal::bad_row(self.rows.iter().find(|(_, own)| *own == forget).map_or(1, |(row, _)| *row), why)
         } else {
             let freeing = if window.is_some() { "wait until earlier forgets have left the window, or " } else { "" };
             let detail = format!(
@@ -181,6 +187,38 @@ fn explain_unplaced(Forget { id, before, .. }: Forget, window: Option<Window>) -
          whole, which takes the later calls too, or another time before it is given out again",
         date(before)
     )
+}
+
+fn explain_hidden(Forget { id, before, .. }: Forget) -> String {
+    format!(
+        "any calls of {id} just before {} cannot be told from the later ones: imported files have taken that time out of \
+         the window, and an undo could bring it back. Forget the number whole, which takes the later calls too, or undo \
+         any file that has wrong dates, or wait until those files can no longer be undone (`tidewater imports list`)",
+        date(before)
+    )
+}
+
+/// One of these forgets in whose step there were calls that have ended, so that no look finds them, though an undo may
+/// bring them back.
+async fn find_hidden(
+    cluster: &Cluster,
+    position: Position,
+    stream_time: Time,
+    forgets: &[Forget],
+) -> Result<Option<Forget>, Refusal> {
+    let Some(window) = cluster.window().map(Window::new) else { return Ok(None) };
+    let ended = Vec::from_iter(forgets.iter().filter(|it| it.before.saturating_add(window.length()) <= stream_time));
+    if ended.is_empty() {
+        return Ok(None);
+    }
+    let (_, mut spans) = cluster.outcomes().await?.look(position, Sources::streamed).await?;
+    let known = read_files(cluster).await?;
+    let settled = known.settled_time(stream_time, position);
+    spans.extend(known.files.iter().filter_map(|it| it.file.index).map(|index| [index.earliest, index.latest]));
+    let may_return = |time: Time| settled < stream_time && Some(time) > window.latest_expired(settled);
+    let had_calls =
+        |time: Time| spans.iter().any(|&[first, last]| first < time && time < last.saturating_add(window.step()));
+    Ok(ended.into_iter().find(|it| may_return(it.before) && had_calls(it.before)).copied())
 }
 
 /// One of these forgets that cannot place some calls which the graph has at this position.

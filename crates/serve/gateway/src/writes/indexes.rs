@@ -235,12 +235,13 @@ pub async fn read_settled(
 /// The latest time whose calls have all left the window, and cannot come back with an undo.
 pub async fn expired_for_good(cluster: &Cluster) -> Result<Option<Time>, Refusal> {
     let Some((window, _)) = window_now(cluster) else { return Ok(None) };
-    let reading = async {
-        let reading = ImportedFiles::read(cluster.writer(START_WAIT).await?, cluster.outcomes().await?);
-        let read = tokio::time::timeout(UNDO_STEP_LIMIT, reading).await.map_err(Refusal::unavailable)?;
-        read.map_err(Refusal::unavailable)
-    };
-    Ok(window.latest_expired(read_settled(cluster, reading).await?.1))
+    Ok(window.latest_expired(read_settled(cluster, read_files(cluster)).await?.1))
+}
+
+pub(super) async fn read_files(cluster: &Cluster) -> Result<ImportedFiles, Refusal> {
+    let reading = ImportedFiles::read(cluster.writer(START_WAIT).await?, cluster.outcomes().await?);
+    let read = tokio::time::timeout(UNDO_STEP_LIMIT, reading).await.map_err(Refusal::unavailable)?;
+    read.map_err(Refusal::unavailable)
 }
 
 /// Collects whenever the window has moved by a step, and sweeps now and then. Every gateway does, and none needs to.
