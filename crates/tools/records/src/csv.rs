@@ -61,6 +61,23 @@ pub(crate) fn split<'a>(line: &'a [u8], separator: u8, mut visit: impl FnMut(usi
     }
 }
 
+/// A field's own text, if [`split`] has left quotation marks in it doubled or escaped.
+#[cold]
+pub(crate) fn unescaped(line: &[u8], separator: u8, index: usize) -> Option<Vec<u8>> {
+    let mut found = None;
+    split(line, separator, |at, field| found = found.or((at == index).then_some(field))).ok()?;
+    let field = found.filter(|field| field.contains(&b'"'))?;
+    let (before, inside) = line.split_at(field.as_ptr().addr() - line.as_ptr().addr());
+    if !before.ends_with(b"\"") {
+        return None;
+    }
+    let escape = if quoted(inside, separator).is_some() { b'"' } else { b'\\' };
+    let mut bytes = field.iter().copied();
+    Some(
+        std::iter::from_fn(|| bytes.next().and_then(|it| if it == escape { bytes.next() } else { Some(it) })).collect(),
+    )
+}
+
 #[inline]
 fn bare(text: &[u8], separator: u8) -> (&[u8], &[u8]) {
     let end = text.iter().position(|&byte| byte == separator || byte == b'\r' || byte == b'\n');

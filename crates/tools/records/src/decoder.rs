@@ -168,6 +168,14 @@ impl Decoder {
                 }
             }
         })?;
+        // A handset and a cell stand for the hashes of their texts.
+        let names = [FIELDS - 2, FIELDS - 1].map(|field| match (values[field], self.indexes[field]) {
+            (Value::Text(text), Some(index)) if text.contains(&b'"') => csv::unescaped(line, separator, index),
+            _ => None,
+        });
+        for (value, name) in values[FIELDS - 2..].iter_mut().zip(&names) {
+            *value = name.as_deref().map_or(*value, Value::text);
+        }
         let lacks_spare_cells = found < columns.len() + self.spare_cells && self.spare_cells > 0;
         let found = if found <= columns.len() + self.spare_cells { filled_cells } else { found };
         // A spreadsheet does not always write the empty cells at the end of a row, under columns that have no name.

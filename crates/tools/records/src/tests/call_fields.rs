@@ -121,3 +121,16 @@ fn a_duration_counts_the_unit_that_is_given_unless_it_names_its_own() {
     let previous = Mapping { edition: Edition::Previous, ..mapping(&[]) };
     assert_eq!(from_csv("00:01:01,,,,,", &previous), Err("secs".into()));
 }
+
+#[test]
+fn a_name_with_quotation_marks_is_the_same_however_csv_escapes_them() {
+    for (written, name) in [
+        (r#""Mall ""Europa""""#, r#"Mall "Europa""#),
+        (r#""Mall \"Europa\", east""#, r#"Mall "Europa", east"#),
+        (r#""a\b ""c""""#, r#"a\b "c""#),
+        (r#"mast 6"""#, r#"mast 6"""#),
+    ] {
+        let fields = from_csv(&format!("61,voice,true,{written},{written},1"), &mapping(&[])).unwrap().unwrap();
+        assert_eq!([fields.imei, fields.cell], [Fields::key(name.as_bytes()); 2], "{written}");
+    }
+}
