@@ -129,9 +129,34 @@ impl Moment {
         format!("{FOLDER}/{}-{}.parquet", self.time, self.superstep)
     }
 
-    /// The snapshots among some files, oldest first.
+    /// The snapshots among some files, by stream time.
     pub fn among(keys: &[String]) -> impl DoubleEndedIterator<Item = Self> + use<> {
         keys.iter().filter_map(|key| Self::of_key(key)).sorted()
+    }
+
+    /// The same, oldest first. An undo can take stream time back, so a cluster's own go by their supersteps, which say
+    /// nothing between clusters. `cluster_of` is asked only where the two orders disagree.
+    pub async fn in_order<F: Future<Output = Option<ClusterId>>>(
+        keys: &[String],
+        cluster_of: impl Fn(Self) -> F,
+    ) -> Vec<Self> {
+        let mut moments = Vec::from_iter(Self::among(keys));
+        let by_superstep = Vec::from_iter(moments.iter().copied().sorted_by_key(|moment| moment.superstep));
+        let mut places = BTreeMap::<ClusterId, Vec<usize>>::new();
+        let mut highest = 0;
+        for (place, moment) in moments.clone().into_iter().enumerate() {
+            highest = moment.superstep.max(highest);
+            if (by_superstep[place] != moment || highest > moment.superstep)
+                && let Some(cluster) = cluster_of(moment).await
+            {
+                places.entry(cluster).or_default().push(place);
+            }
+        }
+        for places in places.into_values() {
+            let own = places.iter().map(|&place| moments[place]).sorted_by_key(|moment| moment.superstep);
+            places.into_iter().zip(own).for_each(|(place, moment)| moments[place] = moment);
+        }
+        moments
     }
 
     fn of_key(key: &str) -> Option<Self> {

@@ -136,6 +136,51 @@ async fn a_threshold_counts_the_alerts_that_end_between_snapshots_and_a_recovery
 }
 
 #[tokio::test]
+async fn a_threshold_counts_no_rise_of_a_number_whose_alert_is_still_open() {
+    const FIRST: u32 = 1_700_000_000;
+    let cluster = start(&["--workers=1", "--window=20d", "--programs=suspicion"]).await;
+    // Ten numbers become suspects three times within a day, and once more after two quiet days.
+    for (turn, hour) in [0, 4, 8, 12, 16, 20, 24, 72].into_iter().enumerate() {
+        let (time, pairs) = (FIRST + 3_600 * hour, (0..400).map(|call| (call % 10, 1_000 + call)));
+        let change = |(src, dst)| if turn % 2 == 1 { insert(src, dst, 1, time) } else { Change::Expire { src, dst } };
+        let changes = Vec::from_iter(pairs.map(change).chain([insert(9_998, 9_999, 1, time)]));
+        apply(&cluster, &format!("turn{turn}"), &changes).await;
+        run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    }
+    let choice = json_of(&cluster, "threshold --alerts-a-day 100 --from past");
+    assert_eq!(choice, json!({ "threshold": 300, "alerts_a_day": 20.0 / 3.0, "days": 3.0 }));
+}
+
+#[tokio::test]
+async fn history_ends_with_the_last_snapshot_after_an_undo_and_in_a_new_cluster() {
+    const FIRST: u32 = 1_700_000_000;
+    let options = ["--workers=1", "--programs=suspicion"];
+    let cluster = start(&options).await;
+    let place = cluster.dir().join("past").to_str().unwrap().to_owned();
+    let import_and_save = |cluster: &Cluster, name: &str, time: u32| {
+        fs::write(cluster.dir().join(name), format!("src,dst,time\n1,{time},{time}\n")).unwrap();
+        run(cluster, &["import", name, "--wait"]).unwrap();
+        run(cluster, &["snapshot", "--to", &place]).unwrap();
+    };
+    let times = |history: Value| {
+        Vec::from_iter(
+            history["history"].as_array().unwrap().iter().map(|it| it["time"].as_u64().unwrap() as u32 - FIRST),
+        )
+    };
+    import_and_save(&cluster, "first.csv", FIRST);
+    import_and_save(&cluster, "wrong.csv", FIRST + 7_200);
+    run(&cluster, &["imports", "undo", "wrong.csv"]).unwrap();
+    import_and_save(&cluster, "right.csv", FIRST + 3_600);
+    assert_eq!(times(json_of(&cluster, "history 1 --from past")), [0, 7_200, 3_600]);
+    assert_eq!(times(json_of(&cluster, "history 1 --from past --at 1700009000")), [3_600]);
+    assert_eq!(json_of(&cluster, "threshold --alerts-a-day 9 --from past")["days"], 1.0 / 24.0);
+
+    // Its supersteps begin anew.
+    import_and_save(&start(&options).await, "later.csv", FIRST + 9_000);
+    assert_eq!(times(get(&cluster, "/v1/subscribers/1/history").await.json()), [0, 7_200, 3_600, 9_000]);
+}
+
+#[tokio::test]
 async fn a_snapshot_has_the_scores_while_an_earlier_program_is_off() {
     let cluster = start(&["--workers=1", "--programs=wcc,fraud"]).await;
     run(&cluster, &["program", "off", "wcc"]).unwrap();

@@ -37,8 +37,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> Result<()> {
     let place = &Place::open(from)?;
-    let keys = place.list(snapshot::FOLDER).await?;
-    let all = Vec::from_iter(Moment::among(&keys));
+    let all = moments_in(place).await?;
     let wanted = match at {
         Some(at) => Vec::from_iter(all.iter().copied().rfind(|moment| moment.time <= at)),
         None => all.clone(),
@@ -58,6 +57,13 @@ pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> R
     output.print(&history_of(place, &wanted, id).await?, |found| {
         format!("Subscriber {id}\n{}", found.history.iter().map(describe).join("\n"))
     })
+}
+
+/// Oldest first. One that cannot be read keeps its place by stream time, and fails whoever needs its rows.
+pub(crate) async fn moments_in(place: &Place) -> Result<Vec<Moment>> {
+    let cluster_of =
+        |moment: Moment| async move { Some(place.read(&moment.key(), snapshot::metadata).await.ok()?.cluster) };
+    Ok(Moment::in_order(&place.list(snapshot::FOLDER).await?, cluster_of).await)
 }
 
 /// Reads a number as a route does, with the snapshots in the graph's place. They do not know every id, so it says when

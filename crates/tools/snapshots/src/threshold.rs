@@ -7,16 +7,19 @@ use serde::Serialize;
 use tidewater_client::{Client, Wanted};
 use tidewater_command::connection::Connection;
 use tidewater_command::output::Output;
-use tidewater_model::Time;
-use tidewater_past::snapshot::{self, Moment};
+use tidewater_model::{Time, VertexId};
+use tidewater_past::snapshot::{self, Scored};
 use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
 
+use super::history::moments_in;
 use super::{Place, score_columns};
 
 const DAY_SECONDS: Time = 86_400;
 /// A week has every kind of day, and older snapshots say less about the present.
 const MEASURED_SECONDS: Time = 7 * DAY_SECONDS;
+/// A feed keeps an alert open until its number has made no call for this long.
+const QUIET_SECONDS: Time = DAY_SECONDS;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -53,6 +56,26 @@ struct Crossings {
     lowest: u64,
     seconds: Time,
     lacks_short_alerts: bool,
+}
+
+/// A score that is higher in one snapshot than in the one before.
+struct Rise {
+    id: VertexId,
+    /// No alert is known to have been open at the thresholds above this.
+    from: u64,
+    to: u64,
+    /// Of the later snapshot.
+    time: Time,
+    /// Whether the cluster has counted it.
+    is_counted: bool,
+}
+
+impl Rise {
+    /// Takes away the thresholds at which an earlier row had an alert: those above the first score, up to the second.
+    fn take_open_part(&mut self, earlier: &Scored) -> (u64, u64) {
+        let open = if earlier.is_flagged { self.from } else { earlier.score.clamp(self.from, self.to) };
+        (std::mem::replace(&mut self.from, open), open)
+    }
 }
 
 impl Crossings {
@@ -128,15 +151,22 @@ async fn estimate(client: &Client) -> Result<Crossings> {
 ///
 /// Two snapshots with the same series of counts give every alert between them. Across a recovery, only their scores can
 /// be compared. Those may show a burst, but must not dilute the rate of a week that was mostly counted.
+///
+/// An alert does not flap, so a rise opens none at a threshold that a snapshot of the day before it had reached.
 async fn measure(place: &Place, alerts_a_day: u32) -> Result<Choice> {
-    let keys = place.list(snapshot::FOLDER).await?;
-    let mut moments = Moment::among(&keys).rev();
+    let mut moments = moments_in(place).await?.into_iter().rev();
     let newest = moments.next().with_context(|| format!("{} has no snapshot", place.name))?;
     let (present, mut later) = place.read(&newest.key(), snapshot::scores).await?;
     let mut crossings = Crossings { lowest: present.min_score, ..Crossings::default() };
     let mut counted = Crossings { lowest: present.min_score, ..Crossings::default() };
     let mut later_rises = present.rises;
+    let mut rises = Vec::new();
     for moment in moments {
+        let later_time = newest.time - crossings.seconds;
+        // Stream time has gone back since, so this one has calls that were taken back.
+        if moment.time > later_time {
+            continue;
+        }
         if newest.time - moment.time > MEASURED_SECONDS + DAY_SECONDS {
             break;
         }
@@ -144,17 +174,31 @@ async fn measure(place: &Place, alerts_a_day: u32) -> Result<Choice> {
         if (metadata.cluster, &metadata.model) != (present.cluster, &present.model) {
             break;
         }
-        if let Some((before, after)) =
-            metadata.rises.iter().find_map(|(series, it)| Some((it, later_rises.get(series)?)))
-        {
+        let rows = HashMap::<_, _>::from_iter(earlier.iter().map(|row| (row.id, row)));
+        let counts = metadata.rises.iter().find_map(|(series, it)| Some((it, later_rises.get(series)?)));
+        rises.retain(|rise: &Rise| rise.time - moment.time < QUIET_SECONDS);
+        rises.retain_mut(|rise| {
+            let Some(row) = rows.get(&rise.id) else { return true };
+            let (from, to) = rise.take_open_part(row);
+            crossings.add(from, to, -1);
+            if rise.is_counted {
+                counted.add(from, to, -1);
+            }
+            !row.is_flagged && rise.from < rise.to
+        });
+        let new_rises = later.iter().filter(|row| !row.is_flagged).filter_map(|row| {
+            let from = rows.get(&row.id).map_or(0, |before| before.score);
+            let is_counted = counts.is_some();
+            (from < row.score).then_some(Rise { id: row.id, from, to: row.score, time: later_time, is_counted })
+        });
+        let older_rises = rises.len();
+        rises.extend(new_rises);
+        if let Some((before, after)) = counts {
             crossings.add_counted(before, after);
             counted.add_counted(before, after);
             counted.seconds += newest.time - moment.time - crossings.seconds;
         } else {
-            let before = HashMap::<_, _>::from_iter(earlier.iter().map(|row| (row.id, row.score)));
-            for row in later.iter().filter(|row| !row.is_flagged) {
-                crossings.add(before.get(&row.id).copied().unwrap_or(0), row.score, 1);
-            }
+            rises[older_rises..].iter().for_each(|rise| crossings.add(rise.from, rise.to, 1));
             crossings.lacks_short_alerts = true;
         }
         crossings.lowest = crossings.lowest.max(metadata.min_score);

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
-use tidewater_model::VertexId;
+use tidewater_model::{ClusterId, VertexId};
 use tidewater_past::SavedFile;
 use tidewater_past::case::{self, Case, CaseId, CaseSummary};
 use tidewater_past::snapshot::{self, Entry, History, Moment};
@@ -21,23 +21,35 @@ pub struct Past {
     store: Option<Arc<dyn Store>>,
     /// A case's file is large and never changes, so it is read for the list only once.
     summaries: Mutex<BTreeMap<CaseId, CaseSummary>>,
+    /// Likewise, whose a snapshot is.
+    clusters: Mutex<BTreeMap<Moment, ClusterId>>,
 }
 
 impl Past {
     pub fn new(store: Option<Arc<dyn Store>>) -> Self {
-        Self { store, summaries: Mutex::default() }
+        Self { store, summaries: Mutex::default(), clusters: Mutex::default() }
     }
 
     /// What the latest `limit` snapshots say of a number, after passing over the `skip` latest.
     pub async fn history(&self, id: VertexId, skip: usize, limit: usize) -> Result<History, Refusal> {
         let keys = self.store()?.list(snapshot::FOLDER).await?;
         let mut history = Vec::new();
-        for moment in Moment::among(&keys).rev().skip(skip).take(limit) {
+        let moments = Moment::in_order(&keys, |moment| self.cluster_of(moment)).await;
+        for moment in moments.into_iter().rev().skip(skip).take(limit) {
             let (metadata, row) = self.read(&moment.key(), move |file| snapshot::find(file, id)).await?;
             history.push(Entry { moment, metadata, row });
         }
         history.reverse();
         Ok(History { id, history })
+    }
+
+    async fn cluster_of(&self, moment: Moment) -> Option<ClusterId> {
+        if let Some(&cluster) = self.clusters.lock().get(&moment) {
+            return Some(cluster);
+        }
+        let cluster = self.read(&moment.key(), snapshot::metadata).await.ok()?.cluster;
+        self.clusters.lock().insert(moment, cluster);
+        Some(cluster)
     }
 
     pub async fn case(&self, id: &CaseId) -> Result<Case, Refusal> {
