@@ -174,3 +174,22 @@ async fn a_chunk_with_fields_has_fewer_rows_and_an_import_keeps_to_that() {
     assert_eq!(exported(&cluster, &["activity"]).await[0], "1,500001,250001,250000,0,0,0,1,500001,0");
     assert!(cluster.client().write(&Batch::default()).await.unwrap() < 50, "it was sent in batches");
 }
+
+#[tokio::test]
+async fn an_import_of_several_hours_warns_of_the_calls_that_a_rule_may_not_see() {
+    let cluster = start(&["--workers=1", "--window=7d", PROGRAMS]).await;
+    run(&cluster, &["rule", "create", "rings", "--when", "hour_unanswered >= 50"]).unwrap();
+    let warnings = |name: &str, calls: &[(u32, u32)]| {
+        let rows = calls.iter().map(|(time, secs)| format!("1,2,{time},{secs}\n")).join("");
+        std::fs::write(cluster.dir().join(name), format!("src,dst,time,secs\n{rows}")).unwrap();
+        let mut command = Command::new(BINARY);
+        command.args(["import", name, "--duration=secs", "--url", &cluster.gateways()[0]]).current_dir(cluster.dir());
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let said = warnings("day.csv", &[(NOW - 9_000, 0), (NOW - 8_000, 9), (NOW - 7_000, 5_000), (NOW, 0)]);
+    assert!(said.contains("2 calls ended over an hour before the last one"), "{said}");
+    let said = warnings("hour.csv", &[(NOW + 1_000, 5_000), (NOW + 7_000, 0)]);
+    assert!(!said.contains("recent"), "{said}");
+}

@@ -42,6 +42,7 @@ mod step;
 mod tests;
 mod turns;
 pub mod undo;
+mod unseen;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -238,6 +239,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     // The old files may be what had moved it.
     let status = Status { stream_time: if replaced.is_some() { 0 } else { status.stream_time }, ..status };
     let wanted = files.iter().filter(|file| !dates::brings_only_old_calls(file)).cloned().collect();
+    let unseen = unseen::warning(&client, &status, &files).await.context(session::NOTHING_IMPORTED)?;
     let Report { counts, position, rechecked, contents_left_out } =
         Session::new(client.clone(), options, known, wanted).replacing(replaced).run().await?;
     client.await_saved_import_of(rows).await.context("no checkpoint holds the rows yet; run this again")?;
@@ -253,6 +255,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         println!("{} rows were left out, because {why}.", HumanCount(forgotten));
     }
     explain_rows_without_effect(&files, counts, &status, &rules);
+    unseen.iter().filter(|_| counts.sent > 0).for_each(|warning| eprintln!("{warning}"));
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
     if arguments.wait {
         let superstep =
