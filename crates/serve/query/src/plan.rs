@@ -92,13 +92,12 @@ type Parameter = (&'static str, Option<u64>, RangeInclusive<u64>);
 
 impl Plan {
     /// Plans a query of a pinned superstep. As on every route, digits that are also a national number are
-    /// an id only if the graph has it. Any marks that it reads are fetched now, and charged to `memory`.
+    /// an id only if it has a call or a mark. Any marks that it reads are fetched now, and charged to `memory`.
     pub async fn of(sql: &str, pin: &Pin, naming: &Naming, memory: &Memory) -> Result<Self> {
         let mut catalog = Catalog::of(pin, naming);
         let plan = Self::new(sql, &catalog).await?;
         for ids in plan.doubtful_ids.chunks(LOOKUP_IDS_MAX) {
-            let found = ids.iter().zip(pin.lookup(ids).await?);
-            catalog.absent_ids.extend(found.filter(|(_, result)| result.is_none()).map(|(id, _)| id));
+            catalog.absent_ids.extend(pin.unknown_among(ids).await?);
         }
         if plan.need > Need::Nothing {
             catalog.marks = Arc::new(Marks::read(pin, plan.need, memory).await?);

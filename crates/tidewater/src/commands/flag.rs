@@ -36,7 +36,11 @@ pub async fn run(
     change: fn(VertexId) -> Change,
 ) -> Result<()> {
     let client = connection.client()?;
-    let ids = region.subscribers(&client, &numbers, file.as_deref()).await?;
+    let ids = match change(0) {
+        // A mark may be all that the cluster has of a number.
+        Change::Unflag(_) => region.subscribers_to_remove(&client, &numbers, file.as_deref()).await?,
+        _ => region.subscribers(&client, &numbers, file.as_deref()).await?,
+    };
     let condition = Mark::STATES.into_iter().find(|(name, _)| only_if.as_deref() == Some(name));
     let change = |id| condition.map_or(change(id), |(_, expected)| change(id).only_if(expected));
     let changes = Vec::from_iter(ids.iter().copied().map(change));

@@ -39,7 +39,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { numbers, file, before, reason, region, output, connection }: Arguments) -> Result<()> {
     let client = connection.client()?;
-    let ids = region.subscribers(&client, &numbers, file.as_deref()).await?;
+    let ids = region.subscribers_to_remove(&client, &numbers, file.as_deref()).await?;
     let forget = |&id| match before {
         Some(tidewater_settings::Until(Until::Date(time))) => Change::Forget(Forget::before(id, time)),
         _ => Change::Forget(Forget::all(id)),

@@ -133,3 +133,76 @@ async fn an_id_without_calls_is_never_read_again_as_a_national_number() {
     assert!(client.contacts(SYNTHETIC, 0, 1, Wanted::LATEST).await.unwrap().value.is_none());
     assert!(client.ring_of(SYNTHETIC, 1, Wanted::LATEST).await.unwrap().value.is_none());
 }
+
+/// In `US`, the id of a number in Vanuatu that is not valid is also the national number of one in Atlanta.
+const VANUATU: u64 = 6_782_345_678;
+const ATLANTA: u64 = 16_782_345_678;
+
+async fn mark_rows(cluster: &Cluster, rows: &str) {
+    await_position(cluster, post_rows(cluster, rows).await.json()["position"].as_u64().unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_command_that_removes_never_chooses_between_two_subscribers() {
+    let cluster = start(&["--workers", "1", "--region", "US"]).await;
+    let (alabama, singapore) = (16_598_765_432, 6_598_765_432);
+    let all = [singapore, VANUATU, alabama, ATLANTA];
+    mark_rows(&cluster, &String::from_iter(all.map(|id| format!("desk{id},0,flag,id:{id},,,\n")))).await;
+    for (command, id) in itertools::iproduct!(["forget", "unflag"], [VANUATU, VANUATU, singapore]) {
+        let refusal = run(&cluster, &[command, &id.to_string()]).unwrap_err();
+        assert!(refusal.contains(&format!("Write id:{id} or +1{id}")), "{refusal}");
+    }
+    assert_eq!(flags(&cluster).await, all);
+
+    run(&cluster, &["forget", "+6782345678", "+16598765432"]).unwrap();
+    run(&cluster, &["forget", "6598765432"]).unwrap();
+    assert!(run(&cluster, &["forget", "6598765432"]).unwrap_err().contains("ambiguous"));
+    assert_eq!(flags(&cluster).await, [ATLANTA]);
+    run(&cluster, &["forget", "6782345678"]).unwrap();
+    assert!(flags(&cluster).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_pin_and_a_clearance_keep_a_printed_id_its_own() {
+    let cluster = start(&["--workers", "2", "--region", "US"]).await;
+    let rows = format!("s,0,insert,+{VANUATU},+12025550111,1,70\ns,1,clear,+{VANUATU},,,\ns,2,flag,+{ATLANTA},,,\n");
+    mark_rows(&cluster, &rows).await;
+    let pin = post(&cluster, "/v1/pins", "application/json", "").await.json()["pin"].take();
+    let named = async |route: &str| get(&cluster, &format!("/v1/subscribers/{VANUATU}/{route}")).await.json();
+    let pinned = format!("mark?pin={}", pin.as_str().unwrap());
+    let before = named(&pinned).await;
+    assert_eq!(before["id"], VANUATU);
+
+    mark_rows(&cluster, &format!("s,3,expire,+{VANUATU},+12025550111,,\n")).await;
+    assert_eq!(named("mark").await["id"], VANUATU);
+    assert!(run(&cluster, &["mark", &VANUATU.to_string()]).unwrap().starts_with("Subscriber 6782345678 is cleared"));
+    let state = run(&cluster, &["query", &format!("SELECT state FROM marks WHERE id = {VANUATU}")]).unwrap();
+    assert!(state.contains("cleared"), "{state}");
+
+    mark_rows(&cluster, &format!("s,4,unflag,{VANUATU},,,\n")).await;
+    assert_eq!(named("mark").await["id"], ATLANTA);
+    assert_eq!(named(&pinned).await, before);
+}
+
+#[tokio::test]
+async fn an_export_never_comes_back_as_other_subscribers() {
+    let options = ["--workers", "1", "--region", "US"];
+    let first = start(&options).await;
+    let rows = format!("s,0,insert,+12125550111,+{VANUATU},1,70\ns,1,insert,+14155550112,+{VANUATU},1,71\n");
+    mark_rows(&first, &format!("{rows}s,2,flag,+{VANUATU},,,\n")).await;
+    let second = start(&options).await;
+    for (table, name, command) in [
+        ("flags", "flags.csv", &["flag", "--file"][..]),
+        ("edges", "edges.csv", &["import", "--dry-run", "--region=US"]),
+        ("edges", "edges.csv", &["import", "--if-ambiguous=international"]),
+        ("edges", "edges.parquet", &["import"]),
+    ] {
+        let path = second.dir().join(name).to_str().unwrap().to_owned();
+        run(&first, &["export", table, "--out", &path]).unwrap();
+        let refusal = run(&second, &[command, &[name]].concat()).unwrap_err();
+        assert!(refusal.contains("looks like an export") && refusal.contains("--region none"), "{refusal}");
+    }
+    run(&second, &["import", "edges.parquet", "--region", "none", "--wait"]).unwrap();
+    run(&second, &["flag", "--file", "flags.csv"]).unwrap();
+    assert_eq!((edges(&second).await, flags(&second).await), (edges(&first).await, vec![VANUATU]));
+}

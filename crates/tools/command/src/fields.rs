@@ -4,11 +4,13 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::IgnoredAny;
 use tidewater_client::{Client, LOOKUP_IDS_MAX, Wanted};
 use tidewater_model::VertexId;
 use tidewater_records::{
-    CallFile, Charset, Decoder, Edition, Encoding, Epoch, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw,
-    Numbering, Partition, Place, Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
+    CallFile, Charset, Decoder, Edition, Encoding, Epoch, FieldMapping, Flaw, Layout, List, Listed, Mapping,
+    NumberFlaw, Numbering, Partition, Place, Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone,
+    read_numbers,
 };
 
 /// The most of a bad row that a message shows.
@@ -165,27 +167,61 @@ impl Region {
     }
 
     /// Those who are named on the command line, and then those in a file. Plain digits that are the id of a subscriber in
-    /// the graph name that subscriber, so that whatever Tidewater prints is read back as it was meant.
-    pub async fn subscribers(
-        mut self,
+    /// the cluster name that subscriber, so that whatever Tidewater prints is read back as it was meant.
+    pub async fn subscribers(self, client: &Client, numbers: &[String], file: Option<&Path>) -> Result<Vec<VertexId>> {
+        self.resolve(client, numbers, file, false).await
+    }
+
+    /// The same for a command that may take them out of the cluster. It refuses digits for which the cluster would choose
+    /// between two subscribers, since it would choose the other when the command is run again.
+    pub async fn subscribers_to_remove(
+        self,
         client: &Client,
         numbers: &[String],
         file: Option<&Path>,
     ) -> Result<Vec<VertexId>> {
+        self.resolve(client, numbers, file, true).await
+    }
+
+    async fn resolve(
+        mut self,
+        client: &Client,
+        numbers: &[String],
+        file: Option<&Path>,
+        removes: bool,
+    ) -> Result<Vec<VertexId>> {
         self.default_to_clusters(client).await?;
         let named = Vec::from_iter(numbers.iter().map(|number| self.read(number)));
-        let listed = file.map(|path| self.read_list(path)).transpose()?.unwrap_or_default();
-        let readings = named.iter().chain(listed.iter().map(|listed| &listed.reading));
-        let printed = in_graph(client, &Vec::from_iter(readings.filter_map(|reading| reading.as_printed))).await?;
-        let resolve =
-            |reading: Reading| reading.as_printed.filter(|id| printed.contains(id)).map_or(reading.by_rule, Ok);
+        let list = file.map(|path| self.read_list(path)).transpose()?.unwrap_or_default();
+        let readings = || named.iter().chain(list.numbers.iter().map(|listed| &listed.reading));
+        let namesakes = readings().filter(|_| removes).filter_map(|&reading| self.national_of_tie(reading));
+        let asked = Vec::from_iter(readings().filter_map(|reading| reading.as_printed).chain(namesakes));
+        let known = known_among(client, &asked).await?;
+        let resolve = |reading: Reading, by_rule: Result<VertexId>| {
+            let Some(id) = reading.as_printed.filter(|id| known.contains(id)) else { return by_rule };
+            // A tie is refused once its id has gone, so it is unsafe only while the cluster has both.
+            let other = || reading.by_rule.ok().or(self.national_of_tie(reading).filter(|it| known.contains(it)));
+            match removes.then(other).flatten() {
+                None => Ok(id),
+                Some(other) => Err(anyhow!(
+                    "{id} is ambiguous: it is a subscriber's id, and also the national number of +{other}. Nothing was \
+                     changed. Write id:{id} or +{other}, or give `--region none` if all of the numbers are ids"
+                )),
+            }
+        };
 
-        let named =
-            numbers.iter().zip(named).map(|(number, reading)| resolve(reading).map_err(|it| unreadable(number, it)));
-        let listed = file.into_iter().flat_map(|path| {
-            listed.iter().map(move |it| resolve(it.reading).map_err(|flaw| unreadable_line(path, it.place, flaw)))
-        });
+        let named = numbers.iter().zip(&named).map(|(number, &reading)| resolve(reading, self.parse(number)));
+        let list = &list;
+        let listed = file
+            .into_iter()
+            .flat_map(|path| list.numbers.iter().map(move |it| resolve(it.reading, listed_by_rule(path, list, it))));
         named.chain(listed).collect()
+    }
+
+    /// The national reading of plain digits that fit both.
+    fn national_of_tie(self, reading: Reading) -> Option<VertexId> {
+        let id = reading.as_printed.filter(|_| reading.by_rule == Err(NumberFlaw::Ambiguous))?;
+        self.numbering().parse(id.to_string().as_bytes(), Some(Preference::National)).ok()
     }
 
     /// Takes `numbering`, unless a region was given.
@@ -205,8 +241,8 @@ impl Region {
 
     /// The same for a file with one number a line.
     pub fn read_numbers(self, path: &Path) -> Result<Vec<VertexId>> {
-        let by_rule = |listed: Listed| listed.reading.by_rule.map_err(|flaw| unreadable_line(path, listed.place, flaw));
-        self.read_list(path)?.into_iter().map(by_rule).collect()
+        let list = self.read_list(path)?;
+        list.numbers.iter().map(|listed| listed_by_rule(path, &list, listed)).collect()
     }
 
     /// A number, as it is read in this region.
@@ -214,14 +250,14 @@ impl Region {
         self.numbering().read(number.trim().as_bytes(), self.if_ambiguous)
     }
 
-    fn read_list(self, path: &Path) -> Result<Vec<Listed>> {
+    fn read_list(self, path: &Path) -> Result<List> {
         let list =
             read_numbers(path, self.numbering(), self.if_ambiguous).with_context(|| path.display().to_string())?;
         // The graph may yet settle what the list cannot, so only a convention that was found is worth a line.
         if let Some(convention) = list.convention.filter(|convention| convention.preference().is_some()) {
             eprintln!("{}: {}", path.display(), convention.describe());
         }
-        Ok(list.numbers)
+        Ok(list)
     }
 
     fn numbering(self) -> Numbering {
@@ -239,12 +275,29 @@ pub async fn in_graph(client: &Client, ids: &[VertexId]) -> Result<HashSet<Verte
     Ok(found)
 }
 
+/// The same with those that are only cleared, which make no vertex.
+async fn known_among(client: &Client, ids: &[VertexId]) -> Result<HashSet<VertexId>> {
+    let mut known = in_graph(client, ids).await?;
+    let missing = Vec::from_iter(ids.iter().copied().filter(|id| !known.contains(id)));
+    if missing.is_empty() {
+        return Ok(known);
+    }
+    // A lookup is of one program, and any that is on will do.
+    let programs = client.status(Wanted::LATEST).await?.value.programs;
+    let Some(program) = programs.iter().find(|program| program.switched_off.is_none()) else { return Ok(known) };
+    for ids in missing.chunks(LOOKUP_IDS_MAX) {
+        known.extend(client.lookup_for::<IgnoredAny>(&program.name, ids, Wanted::LATEST).await?.value.cleared);
+    }
+    Ok(known)
+}
+
 fn unreadable(number: &str, flaw: NumberFlaw) -> anyhow::Error {
     anyhow!("{number:?} is not {}", flaw.expected())
 }
 
-fn unreadable_line(path: &Path, place: Place, flaw: NumberFlaw) -> anyhow::Error {
-    anyhow!("{}: {place}: {}", path.display(), flaw.in_list())
+fn listed_by_rule(path: &Path, list: &List, &Listed { place, reading }: &Listed) -> Result<VertexId> {
+    let by_rule = if list.may_be_ids && reading.is_national() { Err(NumberFlaw::MayBeId) } else { reading.by_rule };
+    by_rule.map_err(|flaw| anyhow!("{}: {place}: {}", path.display(), flaw.in_list()))
 }
 
 /// The message with which a file's last row stops a command.

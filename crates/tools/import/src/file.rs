@@ -322,6 +322,7 @@ impl CheckedFile {
     ) -> Result<()> {
         let mut read = || {
             let mut pass = Pass::begin(&self.path, &self.rules, progress)?;
+            pass.file.trust_numbers();
             if let Some(convention) = self.summary.convention {
                 pass.file.follow(convention);
             }

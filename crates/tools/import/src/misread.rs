@@ -96,6 +96,7 @@ impl OtherCalls {
     /// `None` if the file cannot be read in that way.
     fn read(target: &Target, shared: &SharedRows, fields: &Fields, expired: Option<Time>) -> Result<Option<Self>> {
         let Ok(mut other) = fields.open(target.file.path()) else { return Ok(None) };
+        other.trust_numbers();
         let mut other_rows = std::iter::from_fn(|| other.next_row().ok()?).fuse().peekable();
         let mut calls = Self::default();
         let mut is_readable = false;

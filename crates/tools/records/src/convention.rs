@@ -68,6 +68,10 @@ pub(crate) enum Clue {
     Ambiguous,
     /// It has not even the length of a national number as those are written.
     OnlyInternational(VertexId),
+    /// It has a national prefix after its country's code, which Tidewater never prints.
+    Prefixed(VertexId),
+    /// It has some other form that Tidewater never prints, and shows nothing more.
+    NotPrinted,
 }
 
 /// The clues of one file.
@@ -77,6 +81,7 @@ pub(crate) struct Tally {
     national_witnesses: BTreeSet<VertexId>,
     international_witnesses: BTreeSet<VertexId>,
     has_only_national: bool,
+    has_other_forms: bool,
     national: u64,
     international: u64,
     ambiguous: u64,
@@ -90,17 +95,33 @@ impl Tally {
             }
         };
         match clue {
-            Clue::OnlyNational(id) | Clue::LikelyNational(id) => {
+            Clue::OnlyNational(id) | Clue::LikelyNational(id) | Clue::Prefixed(id) => {
+                self.has_other_forms |= matches!(clue, Clue::Prefixed(_));
                 self.has_only_national |= matches!(clue, Clue::OnlyNational(_));
                 self.national += 1;
                 keep(&mut self.national_witnesses, id);
             }
             Clue::Ambiguous => self.ambiguous += 1,
+            Clue::NotPrinted => self.has_other_forms = true,
             Clue::OnlyInternational(id) => {
                 self.international += 1;
                 keep(&mut self.international_witnesses, id);
             }
         }
+    }
+
+    /// Whether some number is written as Tidewater prints no phone number.
+    pub(crate) fn rules_out_ids(&self) -> bool {
+        self.has_only_national || self.has_other_forms
+    }
+
+    /// Whether the numbers that are likely to be national may as well be the ids of foreign ones. In an export every call
+    /// has one of the operator's own subscribers, with the country's code, so they are half of the numbers at most.
+    pub(crate) fn suggests_ids(&self) -> bool {
+        !self.rules_out_ids()
+            && self.national > 0
+            && self.international_witnesses.len() == WITNESSES_MIN
+            && self.international + self.ambiguous >= self.national
     }
 
     /// Under [`Edition::Earlier`](crate::Edition), numbers that were only likely to be national had to outnumber the ties.

@@ -16,7 +16,10 @@ use crate::parquet::ParquetRows;
 use crate::read_ahead::{NextBlock, ReadAhead};
 use crate::survey::{Signs, Survey};
 use crate::text::TextRows;
-use crate::{Charset, Convention, Edition, Epoch, Error, Flaw, Mapping, Numbering, PLAUSIBLE_TIME_MIN, Partition};
+use crate::{
+    Charset, Convention, Edition, Epoch, Error, Flaw, Mapping, NumberFlaw, Numbering, PLAUSIBLE_TIME_MIN, Partition,
+    Preference,
+};
 
 /// Where a row is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,6 +96,8 @@ pub struct CallFile {
     mapping: Mapping,
     layout: Layout,
     convention: Option<Convention>,
+    /// Whether it is yet to be seen if digits that are read as a national number are ids.
+    may_be_ids: bool,
 }
 
 impl CallFile {
@@ -114,6 +119,7 @@ impl CallFile {
             survey: Survey::default(),
             file,
             path: path.into(),
+            may_be_ids: mapping.edition == Edition::Present && preference != Some(Preference::National),
             mapping,
             layout: layout.clone(),
             convention: None,
@@ -140,6 +146,9 @@ impl CallFile {
             && !row.is_unfinished
         {
             return Err(Error::Row(row.place, flaw.clone()));
+        }
+        if let Some(end) = row.signs.national_end.filter(|_| self.may_be_ids && !row.is_unfinished) {
+            self.ensure_no_export(row.place, end)?;
         }
         if self.mapping.edition == Edition::Earlier {
             row.id = row.earlier_id.take().map(NonZero::get).or(row.id);
@@ -216,9 +225,31 @@ impl CallFile {
         Ok(self.rows.last_record().and_then(|(block, index)| block.row(index, convention.preference())))
     }
 
+    /// Reads national numbers as such even if the file looks like an export, as whoever has judged it before may.
+    pub fn trust_numbers(&mut self) {
+        self.may_be_ids = false;
+    }
+
+    /// Reading them as ids instead would misread a switch that writes a few local numbers as they were dialled.
+    #[cold]
+    fn ensure_no_export(&mut self, place: Place, end: u8) -> Result<(), Error> {
+        if self.tally(Tally::rules_out_ids)?.suggests_ids() {
+            let field = [&self.mapping.src, &self.mapping.dst][usize::from(end)].clone();
+            return Err(Error::Row(place, Flaw::Invalid { field, expected: NumberFlaw::MayBeId.expected() }));
+        }
+        self.trust_numbers();
+        Ok(())
+    }
+
     fn find_convention(&self) -> Result<Convention, Error> {
+        let tally = self.tally(|tally| tally.convention() == Convention::Mixed)?;
+        Ok(if self.mapping.edition == Edition::Earlier { tally.earlier_convention() } else { tally.convention() })
+    }
+
+    /// The clues of the whole file, or as many as settle a question. A pipe has none.
+    fn tally(&self, is_settled: impl Fn(&Tally) -> bool) -> Result<Tally, Error> {
         if !self.file.metadata()?.is_file() {
-            return Ok(Convention::Unknown);
+            return Ok(Tally::default());
         }
         // Only the rows' fields are wanted, so the calls are made in the cheapest way.
         let cheap = Mapping { numbering: Numbering::PaddedIds, needs_times: false, ..self.mapping.clone() };
@@ -230,10 +261,10 @@ impl CallFile {
             if is_whole { block.clues(index, numbering) } else { [None; 2] }
         })?;
         let mut tally = Tally::default();
-        while let Some(clues) = whole.next()?.filter(|_| tally.convention() != Convention::Mixed) {
+        while let Some(clues) = whole.next()?.filter(|_| !is_settled(&tally)) {
             clues.into_iter().flatten().for_each(|clue| tally.add(clue));
         }
-        Ok(if self.mapping.edition == Edition::Earlier { tally.earlier_convention() } else { tally.convention() })
+        Ok(tally)
     }
 
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.

@@ -1,5 +1,6 @@
 //! Lists of subscribers, such as those that are flagged.
 
+use std::cell::LazyCell;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
@@ -27,7 +28,12 @@ pub struct List {
     pub numbers: Vec<Listed>,
     /// How it writes bare numbers, if any of them raised the question.
     pub convention: Option<Convention>,
+    /// Whether it looks like an export, so that digits which are read as a national number may be an id.
+    pub may_be_ids: bool,
 }
+
+/// The header of the lists that Tidewater exports.
+const EXPORTED_HEADER: &[u8] = b"subscriber";
 
 /// Reads one number a line. Titles and a header may come first, and comments anywhere.
 pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Preference>) -> Result<List, Error> {
@@ -36,6 +42,7 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
     let mut cells = Vec::new();
     let mut is_empty = true;
     let mut header = None;
+    let mut has_exported_header = false;
     while lines.advance()? {
         let (line, place) = (lines.text(), lines.place());
         is_empty = false;
@@ -56,29 +63,34 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
             Err(_) if numbers.is_empty() && !is_under_header && is_heading(line) => {
                 // A title is a phrase, and a header is one word.
                 header = (!line.trim_ascii().contains(&b' ')).then_some(place);
+                has_exported_header = line.trim_ascii() == EXPORTED_HEADER;
             }
             Err(flaw) => return Err(Error::Row(place, flaw)),
         }
     }
-    if is_empty { Err(Error::Empty) } else { Ok(settle(numbers, &cells, numbering)) }
-}
-
-/// Reads the ambiguous numbers again by the list's convention. `cells` has each number as it is written.
-fn settle(mut numbers: Vec<Listed>, cells: &[Vec<u8>], numbering: Numbering) -> List {
-    let is_ambiguous = |listed: &Listed| listed.reading.by_rule == Err(NumberFlaw::Ambiguous);
-    if !numbers.iter().any(is_ambiguous) {
-        return List { numbers, convention: None };
+    if is_empty {
+        return Err(Error::Empty);
     }
-    let mut tally = Tally::default();
-    cells.iter().filter_map(|cell| numbering.clue(cell)).for_each(|clue| tally.add(clue));
-    let convention = tally.convention();
-    if let Some(preference) = convention.preference() {
-        for (listed, cell) in numbers.iter_mut().zip(cells).filter(|(listed, _)| is_ambiguous(listed)) {
+    let tally = LazyCell::new(|| {
+        let mut tally = Tally::default();
+        cells.iter().filter_map(|cell| numbering.clue(cell)).for_each(|clue| tally.add(clue));
+        tally
+    });
+    let may_be_ids = preference != Some(Preference::National)
+        && numbers.iter().any(|listed| listed.reading.is_national())
+        && (tally.suggests_ids() || (has_exported_header && !tally.rules_out_ids()));
+    let convention = numbers.iter().any(is_ambiguous).then(|| tally.convention());
+    if let Some(preference) = convention.and_then(Convention::preference) {
+        for (listed, cell) in numbers.iter_mut().zip(&cells).filter(|(listed, _)| is_ambiguous(listed)) {
             // A national list is no export, so a foreign subscriber with these digits is not the one that it means.
             listed.reading = Reading { by_rule: numbering.parse(cell, Some(preference)), as_printed: None };
         }
     }
-    List { numbers, convention: Some(convention) }
+    Ok(List { numbers, convention, may_be_ids })
+}
+
+fn is_ambiguous(listed: &Listed) -> bool {
+    listed.reading.by_rule == Err(NumberFlaw::Ambiguous)
 }
 
 fn only_cell(line: &[u8]) -> Result<&[u8], Flaw> {

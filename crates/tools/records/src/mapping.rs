@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use tidewater_model::{Edge, Fields, Time, VertexId};
 
 use crate::convention::Clue;
-use crate::decimal::exact_whole_number;
+use crate::decimal::{exact_whole_number, without_zero_fraction};
 use crate::edition::field_refused_earlier;
 use crate::record_id::RecordId;
-use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
+use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, plain_id, whole_number};
 use crate::survey::{DurationSigns, Signs};
 use crate::time::{DAY_SECONDS, PLAUSIBLE_TIME_MIN, seconds, whole_part};
 use crate::{
@@ -192,7 +192,7 @@ impl Mapping {
             time: if self.date.is_some() {
                 let date = values[DATE].as_text().ok_or("a date").map_err(flaw(DATE))?;
                 let clock = values[TIME].as_text().ok_or("a time of day");
-                clock.and_then(|clock| self.time_format.parse_apart(&date, &clock)).map_err(flaw(TIME))?
+                clock.and_then(|clock| self.time_format.parse_apart(self.edition, &date, &clock)).map_err(flaw(TIME))?
             } else {
                 self.time(values[TIME], own_time).map_err(flaw(TIME))?
             },
@@ -238,6 +238,15 @@ impl Mapping {
     ) -> Result<Call, Flaw> {
         let mut call =
             self.call(values, own_time, |text| number_cache::parse(self.numbering, text, preference, self.edition))?;
+        if let Numbering::National(_) = self.numbering {
+            let is_national = |(value, id): (Value<'_>, VertexId)| match value {
+                Value::Text(text) => plain_id(without_zero_fraction(text)).is_some_and(|digits| digits != id),
+                Value::Integer(digits) => digits != id.into(),
+                Value::Missing | Value::Timestamp { .. } => false,
+            };
+            let end = values.into_iter().zip([call.edge.src, call.edge.dst]).position(is_national);
+            call.signs.national_end = end.map(|end| end as u8);
+        }
         call.signs.duration = DurationSigns::of(values[FIELDS - FieldMapping::COUNT], is_localised);
         Ok(call)
     }

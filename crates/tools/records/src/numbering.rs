@@ -52,6 +52,8 @@ pub enum NumberFlaw {
     NoRegion,
     /// It has two readings.
     Ambiguous,
+    /// It is a national number, in a file that looks like one of Tidewater's exports.
+    MayBeId,
     /// It stands in for a number that was withheld.
     Filler,
     /// Many people dial it, and nobody has it.
@@ -89,6 +91,10 @@ impl NumberFlaw {
                  country's code. Write it with a + and its country's code (give --if-ambiguous national or \
                  international to read all such numbers one way)"
             }
+            Self::MayBeId => {
+                "one number: it is a national one, but this file looks like an export, where it would be the id of a \
+                 foreign one (give `--region none` if its numbers are ids, or else --if-ambiguous national)"
+            }
             Self::Filler => "a subscriber, but a filler for a withheld number",
             Self::ShortCode => {
                 "a whole phone number, but a short code or a part of one (give `--region none` if these are plain ids)"
@@ -120,6 +126,11 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// Whether it is plain digits that the rule takes for a national number.
+    pub fn is_national(self) -> bool {
+        self.by_rule.is_ok() && self.as_printed.is_some()
+    }
+
     /// Of digits that a program sent as an id: that id, if a file would take them for another subscriber or a filler.
     pub fn doubtful_id(self) -> Option<VertexId> {
         self.as_printed.filter(|_| matches!(self.by_rule, Ok(_) | Err(NumberFlaw::Filler)))
@@ -244,19 +255,25 @@ impl Numbering {
         possible(digits, Some(region)).is_some_and(|number| is_usual_form(digits, &number, region))
     }
 
-    /// What a number shows of how its writer writes bare digits, if it is such digits and shows anything.
+    /// What a number shows of how its writer writes bare digits, if it shows anything.
     pub(crate) fn clue(self, written: &[u8]) -> Option<Clue> {
         let Self::National(region) = self else { return None };
         let digits = unwrap(written).ok()?.text;
-        let as_printed = plain_id(digits.as_bytes()).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX)?;
+        let Some(as_printed) = plain_id(digits.as_bytes()) else { return Some(Clue::NotPrinted) };
         match phone_number(&digits, Some(region), None) {
+            _ if digits.len() <= SHORT_CODE_DIGITS_MAX => None,
             Err(NumberFlaw::Ambiguous) => Some(Clue::Ambiguous),
             Err(_) => None,
             // A forged caller in a national file is often valid abroad by chance, and so shows nothing.
             Ok(id) if id == as_printed => (!self.is_usual_national(&digits)).then_some(Clue::OnlyInternational(id)),
-            Ok(id) if has_old_mexican_prefix(&digits, id) => None,
-            Ok(id) if possible(&format!("+{digits}"), None).is_some() => Some(Clue::LikelyNational(id)),
-            Ok(id) => Some(Clue::OnlyNational(id)),
+            Ok(id) if has_old_mexican_prefix(&digits, id) => Some(Clue::NotPrinted),
+            Ok(id) => Some(match possible(&format!("+{digits}"), None) {
+                None => Clue::OnlyNational(id),
+                Some(abroad) if id_of(&abroad, &abroad.get_national_significant_number()) == Some(as_printed) => {
+                    Clue::LikelyNational(id)
+                }
+                Some(_) => Clue::Prefixed(id),
+            }),
         }
     }
 
@@ -298,7 +315,11 @@ fn phone_number(text: &str, region: Option<Region>, preference: Option<Preferenc
     if (is_one_digit_repeated(&significant) || is_made_up(&digits)) && !number.is_valid() {
         return Err(NumberFlaw::Filler);
     }
-    whole_number(format!("{}{significant}", number.country_code).as_bytes()).ok_or(NumberFlaw::Other)
+    id_of(&number, &significant).ok_or(NumberFlaw::Other)
+}
+
+fn id_of(number: &PhoneNumber, significant: &str) -> Option<VertexId> {
+    whole_number(format!("{}{significant}", number.country_code).as_bytes())
 }
 
 /// The better reading of a number with neither a plus nor a leading zero. A valid one is better than one that only has a

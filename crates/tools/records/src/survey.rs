@@ -22,6 +22,8 @@ pub(crate) struct Signs {
     /// For each of the five fields, whether it is named and the record has no such member, not even a null.
     pub lacks: [bool; FieldMapping::COUNT],
     pub duration: Option<DurationSigns>,
+    /// Which of its ends, if any, is bare digits that were read as a national number.
+    pub national_end: Option<u8>,
 }
 
 /// Of a duration that is not 0.

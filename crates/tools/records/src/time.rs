@@ -121,6 +121,8 @@ pub struct TimePattern {
     items: Vec<Item<'static>>,
     /// How many bytes it writes at most.
     width: usize,
+    /// The same before its first space, where it has the date if that is apart.
+    date_width: usize,
 }
 
 impl FromStr for TimePattern {
@@ -133,7 +135,7 @@ impl FromStr for TimePattern {
         let late = DateTime::from_timestamp_nanos(1_798_761_599_000_000_000);
         // Some items can only be read, and no pattern of digits alone has those.
         let width = late.format_with_items(items.iter()).write_to(&mut sample).map_or(0, |()| sample.len());
-        Ok(Self { items, width })
+        Ok(Self { items, width, date_width: sample.find(' ').unwrap_or(0) })
     }
 }
 
@@ -170,7 +172,7 @@ impl TimePattern {
     /// Digits with the zero in front that a column of numbers has dropped. Without it, 11126 would not be 1 November 2026
     /// under `%d%m%y`, but 11 December 2006.
     pub(crate) fn with_lost_zero(&self, digits: &str) -> Option<String> {
-        (digits.len() + 1 == self.width && whole_number(digits.as_bytes()).is_some()).then(|| format!("0{digits}"))
+        lacks_zero(digits, self.width).then(|| format!("0{digits}"))
     }
 
     /// The seconds of its smallest unit.
@@ -266,12 +268,14 @@ impl TimeFormat {
     }
 
     /// Reads a date and a time of day as one text, with a space between them.
-    pub(crate) fn parse_apart(&self, date: &str, clock: &str) -> Result<Time, &'static str> {
+    pub(crate) fn parse_apart(&self, edition: Edition, date: &str, clock: &str) -> Result<Time, &'static str> {
         // A database gives a date the time of midnight, and a spreadsheet takes the zero from 091520.
         let midnight = |suffix| date.strip_suffix(suffix);
         let date = [" 00:00:00", "T00:00:00", " 00:00:00.000"].into_iter().find_map(midnight).unwrap_or(date);
         let zero = if clock.len() % 2 == 1 && whole_number(clock.as_bytes()).is_some() { "0" } else { "" };
-        let text = format!("{date} {zero}{clock}");
+        let is_short = |pattern: &TimePattern| edition == Edition::Present && lacks_zero(date, pattern.date_width);
+        let date_zero = if self.pattern.as_ref().is_some_and(is_short) { "0" } else { "" };
+        let text = format!("{date_zero}{date} {zero}{clock}");
         match &self.pattern {
             Some(pattern) => self.placed(pattern.read(&text).ok_or(JOINED)?),
             None => self.placed(usual_clock(Edition::Present, &text).ok_or(JOINED)?),
@@ -422,6 +426,10 @@ impl TimeFormat {
             Some(_) => "a count in the unit that was given, or an RFC 3339 time",
         }
     }
+}
+
+fn lacks_zero(digits: &str, width: usize) -> bool {
+    digits.len() + 1 == width && whole_number(digits.as_bytes()).is_some()
 }
 
 /// What a number that is no time in the given unit looks like.

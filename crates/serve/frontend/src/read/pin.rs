@@ -209,6 +209,14 @@ impl Pin {
         Ok(try_join_all(asking).await?.into_iter().flatten().collect())
     }
 
+    /// Those of some numbers that have neither a call nor a mark.
+    pub async fn unknown_among(&self, ids: &[VertexId]) -> Result<BTreeSet<VertexId>, ReadError> {
+        let results = ids.iter().zip(self.lookup(ids).await?);
+        let missing = Vec::from_iter(results.filter(|(_, result)| result.is_none()).map(|(&id, _)| id));
+        let cleared = self.cleared_among(&missing).await?;
+        Ok(missing.into_iter().filter(|id| !cleared.contains(id)).collect())
+    }
+
     /// The marks of those of some numbers that have one, each with its note. Every worker is asked, likewise.
     pub async fn marks(&self, ids: &[VertexId]) -> Result<Vec<NotedMark>, ReadError> {
         let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Marks { ids: ids.to_vec() }));

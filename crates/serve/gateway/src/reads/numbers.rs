@@ -23,8 +23,16 @@ use crate::writes::LEADER_LIMIT;
 
 const ESCAPED_PLUS: &str = "%2B";
 
-/// The subscriber in a route's path.
+/// The subscriber in the path of a route that takes no pin.
 pub struct Id(pub VertexId);
+
+/// The subscriber in the path of a route that answers from a pin, which also says who that is.
+#[derive(Clone, Copy)]
+pub struct Named {
+    id: VertexId,
+    /// Whom the same digits name if the pin has no such id.
+    national: Option<VertexId>,
+}
 
 /// A number in a route's path that comes from a switch. The graph has no say in what was dialled.
 pub struct Dialled(pub VertexId);
@@ -60,6 +68,27 @@ impl Id {
             }
             reading => as_it_stands(reading).map(Self),
         }
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Named
+where
+    Arc<Numbering>: FromRef<S>,
+{
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let reading = read_segment(parts, state).await?;
+        Ok(Self { id: as_it_stands(reading)?, national: reading.by_rule.ok().filter(|_| reading.is_national()) })
+    }
+}
+
+impl Named {
+    pub async fn within(self, shared: &SharedPin) -> Result<VertexId, Refusal> {
+        Ok(match self.national {
+            Some(national) if !shared.pin().unknown_among(&[self.id]).await?.is_empty() => national,
+            _ => self.id,
+        })
     }
 }
 
@@ -154,10 +183,9 @@ pub async fn ensure_in_graph(
         return Ok(());
     }
     let ids = Vec::from_iter(doubts.iter().map(|doubt| doubt.id));
-    let are_missing =
-        async |shared: Arc<SharedPin>| Ok(Vec::from_iter(shared.pin().lookup(&ids).await?.iter().map(Option::is_none)));
-    let are_missing = pins.inquire(account, Moment::LATEST, are_missing).await?;
-    let missing = Vec::from_iter(doubts.iter().zip(are_missing).filter_map(|(doubt, is_so)| is_so.then_some(doubt)));
+    let unknown = async |shared: Arc<SharedPin>| Ok(shared.pin().unknown_among(&ids).await?);
+    let unknown = pins.inquire(account, Moment::LATEST, unknown).await?;
+    let missing = Vec::from_iter(doubts.iter().filter(|doubt| unknown.contains(&doubt.id)));
     if missing.is_empty() {
         return Ok(());
     }

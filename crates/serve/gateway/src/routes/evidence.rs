@@ -11,7 +11,7 @@ use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 use super::inquiries::Score;
 use crate::http::Query;
 use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
-use crate::reads::numbers::{Id, Label};
+use crate::reads::numbers::{Label, Named};
 use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
@@ -29,11 +29,12 @@ pub async fn of_subscriber(
     State(scorers): State<Arc<Scorers>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
-    Id(id): Id,
+    number: Named,
     Query(score): Query<Score>,
     moment: Moment,
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
+        let id = number.within(&shared).await?;
         let inquiry = score.open(&scorers, &shared)?;
         let evidence = gather(&inquiry, inquiry.community_of(id, INQUIRY_ITEMS_MAX), &security, &caller).await?;
         Ok(stamped(inquiry.stamp(), evidence))

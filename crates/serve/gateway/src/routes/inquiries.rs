@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 use crate::budget::Account;
 use crate::http::{Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
-use crate::reads::numbers::{Id, Label};
+use crate::reads::numbers::{Label, Named};
 use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
@@ -158,10 +158,11 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
 pub async fn mark(
     State(pins): State<Arc<Pins>>,
     Extension(account): Extension<Arc<Account>>,
-    Id(id): Id,
+    number: Named,
     moment: Moment,
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
+        let id = number.within(&shared).await?;
         let mark = inquiry::marks(shared.pin(), &[id]).await?.remove(&id);
         Ok(stamped(shared.pin().stamp(), Marked { id, mark }))
     };
@@ -238,7 +239,7 @@ pub async fn contacts(
     State(pins): State<Arc<Pins>>,
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
-    Id(id): Id,
+    number: Named,
     Query(Start { from }): Query<Start>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
@@ -246,6 +247,7 @@ pub async fn contacts(
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
+        let id = number.within(&shared).await?;
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.contacts(id, from, limit).await?))
     };
     pins.inquire(&account, moment, answer).await
@@ -262,13 +264,14 @@ pub async fn explanation(
     State(pins): State<Arc<Pins>>,
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
-    Id(id): Id,
+    number: Named,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
     moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
+        let id = number.within(&shared).await?;
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.explain(id, limit).await?))
     };
     pins.inquire(&account, moment, answer).await
@@ -285,13 +288,14 @@ pub async fn ring_of(
     State(pins): State<Arc<Pins>>,
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
-    Id(id): Id,
+    number: Named,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
     moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
+        let id = number.within(&shared).await?;
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.community_of(id, limit).await?))
     };
     pins.inquire(&account, moment, answer).await

@@ -74,7 +74,8 @@ fn the_whole_file_decides_wherever_the_ambiguous_number_stands() {
         (&["2125550111", "4155550112", "4520123456"], Some(ALABAMA), National),
         (&["12125550111", "447400123456", "(212) 555-0111"], Some(SINGAPORE), International),
         (&["2125550111", "4155550112", "447400123456"], None, Mixed),
-        (&["12125550111", "447400123456", "2025550111"], None, Mixed),
+        // Without the number that has a plus, this would be refused as an export.
+        (&["12125550111", "447400123456", "2025550111", "+447400123457"], None, Mixed),
         (&["2125550111", "2125550111", "2125550111"], None, Unknown),
         (&["12125550111", "447400123456", "6598765431"], None, Unknown),
         // These could be the printed ids of Egyptian numbers that are not valid, but an export would have American ones too.
@@ -139,5 +140,27 @@ fn in_a_topic_they_are_refused_unless_a_reading_is_given() {
         assert!(read(None).is_err_and(|flaw| flaw.is_ambiguous()), "{record} in {region}");
         assert_eq!(read(Some(Preference::National)), Ok(national));
         assert_eq!(read(Some(Preference::International)), Ok(international));
+    }
+}
+
+#[test]
+fn only_a_file_that_could_be_an_export_is_refused_for_a_number_that_may_be_an_id() {
+    let own = "12125550111,6782345678\n14155550112,6782345678\n";
+    for (rows, if_ambiguous, is_refused) in [
+        (own.to_owned(), None, true),
+        (format!("{own}{BOTH},12125550111\n"), Some(Preference::International), true),
+        (own.into(), Some(Preference::National), false),
+        (format!("{own}12125550111,4155550112\n"), None, false),
+        (format!("{own}12125550111,+447400123456\n"), None, false),
+        (format!("{own}12125550111,4407400123456\n"), None, false),
+        (format!("{own}12125550111,5215512345678\n"), None, false),
+        // A switch that has local numbers as they were dialled.
+        (format!("{own}2025550111,2025550112\n"), None, false),
+    ] {
+        let mapping = Mapping { if_ambiguous, ..in_region("US") };
+        let calls = calls_in(format!("src,dst\n{rows}"), &mapping, &Layout::default());
+        assert_eq!(calls.is_err_and(|why| why.contains("looks like an export")), is_refused, "{rows}");
+        let list = read_numbers(file_of(rows.replace(',', "\n")).path(), mapping.numbering, if_ambiguous).unwrap();
+        assert_eq!(list.may_be_ids, is_refused, "{rows}");
     }
 }

@@ -8,7 +8,8 @@ const DATA_FRAME: &[u8] = include_bytes!("../../samples/data-frame.parquet");
 
 /// A file's rows, or else the first thing that is wrong with it.
 fn good_rows(bytes: impl AsRef<[u8]>, mapping: &Mapping) -> Result<Vec<Row>, String> {
-    let mut file = CallFile::open(file_of(bytes).path(), mapping, &Layout::default()).map_err(|it| it.to_string())?;
+    let saved = file_of(bytes);
+    let mut file = CallFile::open(saved.path(), mapping, &Layout::default()).map_err(|it| it.to_string())?;
     let mut rows = Vec::new();
     while let Some(row) = file.next_row().map_err(|it| it.to_string())? {
         row.call.as_ref().map_err(ToString::to_string)?;

@@ -238,6 +238,11 @@ fn a_date_and_a_time_of_day_are_joined_once_both_are_named() {
     for cells in ["2026-05-14,", ",09:15", "2026-05-14 03:00:00,09:15", "2026-05-14,2026-05-14 09:15", "2026-05-14,9"] {
         assert!(joined(None, &csv(cells)).is_err(), "{cells}");
     }
+    for (pattern, whole, short) in
+        [("%d%m%y %H%M%S", "011125,091500", "11125,91500"), ("%m%d%Y %H:%M", "01122026,09:15", "1122026,09:15")]
+    {
+        assert_eq!(joined(Some(pattern), &csv(short)), Ok(joined(Some(pattern), &csv(whole)).unwrap()), "{short}");
+    }
     let unjoined = calls_in(csv("20260514,91500"), &Mapping::default(), &Layout::default());
     assert!(unjoined.unwrap_err().contains("--date"));
     assert!(read(in_london(), "09:15:20").unwrap_err().contains("--date"));
