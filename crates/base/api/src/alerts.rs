@@ -47,6 +47,23 @@ pub enum Interest {
         #[serde(rename = "where")]
         condition: String,
     },
+    /// The same for a rule whose alerts end. None matches while `until` holds, and events list those for whom it has
+    /// begun to.
+    RuleUntil {
+        /// As above.
+        #[serde(rename = "where")]
+        condition: String,
+        /// Another condition.
+        until: String,
+    },
+    /// A threshold that may be read as a rule reads it: values are integers, and an empty one is below it.
+    ThresholdAsRule {
+        /// The threshold.
+        #[serde(flatten)]
+        subscription: Subscription,
+        /// Whether it is.
+        as_rule: bool,
+    },
 }
 
 impl From<Subscription> for Interest {
@@ -119,6 +136,9 @@ pub enum AlertEvent<A = Alert> {
         /// have not fallen below it: nothing is known of their scores.
         #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
         unscored: Vec<A>,
+        /// Those for whom the feed's `until` has begun to hold for sure. Here `matches` says whether `where` holds too.
+        #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+        ended: Vec<A>,
     },
     /// There is nothing more to tell up to here. The feed opens with this, and repeats it while it is quiet and
     /// results are up to date.

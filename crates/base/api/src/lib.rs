@@ -42,7 +42,8 @@ pub use reads::{
 };
 pub use review::{REVIEW_ITEMS_USUAL, Review, ReviewItem, ReviewPart};
 pub use rules::{
-    CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Standing, Standings,
+    CHECKED_IDS_MAX, CallsMade, Conditions, LoggedMark, MATCHES_MAX, Matches, MatchesWanted, Rule, RuleCheck,
+    RuleCreation, RuleName, Rules, Standing, Standings,
 };
 pub use shadows::{
     BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Detection, OUTCOMES_MAX, Serving, Shadow,

@@ -5,6 +5,8 @@ use utoipa::ToSchema;
 
 /// The most numbers that one request may check.
 pub const CHECKED_IDS_MAX: usize = 4096;
+/// The most matches that one answer has.
+pub const MATCHES_MAX: usize = 50_000;
 
 /// Two conditions in SQL on a subscriber's results, which may read any programs' columns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,6 +84,43 @@ pub struct RuleCheck {
     pub rule: Conditions,
     /// At most 4,096.
     pub ids: Vec<u64>,
+    /// Also list their marks that were logged after this cutoff.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub marks_after: Option<u64>,
+}
+
+/// A rule whose matches are wanted. It need not be stored.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MatchesWanted {
+    /// The rule.
+    pub rule: Conditions,
+    /// The lowest id.
+    #[serde(default)]
+    pub from: u64,
+}
+
+/// The first 50,000 numbers that match a rule, or might by what a cap has left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Matches<A = crate::Alert> {
+    /// The superstep's stream time, in Unix seconds.
+    pub time: u32,
+    /// By id, each as the stream of alerts would show it.
+    pub numbers: Vec<A>,
+}
+
+/// A flag, a clearance, or the removal of either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedMark {
+    /// Whose.
+    pub id: u64,
+    /// The first cutoff that includes it.
+    pub position: u64,
+    /// `flagged`, `cleared` or `unmarked`.
+    pub state: String,
+    /// If it has one of those here, it had an effect only on a number in that state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected: Option<String>,
 }
 
 /// How some numbers stand by a rule.
@@ -95,6 +134,10 @@ pub struct Standings<P = crate::Profile> {
     /// For each recent undo of an import, the first cutoff that may have had its rows, and the first that lacks them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub undone: Vec<[u64; 2]>,
+    /// What `marks_after` asks for, in the order of the log, and perhaps earlier marks of the same numbers. It is missing
+    /// if the gateway no longer knows them all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub marks: Option<Vec<LoggedMark>>,
     /// In the order of the request.
     pub numbers: Vec<Standing<P>>,
 }
@@ -106,7 +149,10 @@ pub struct Standing<P = crate::Profile> {
     pub subscriber: P,
     /// Whether `when` holds.
     pub matches: bool,
-    /// Whether `until` does.
+    /// Whether it does not, but might by what a cap has left out.
+    #[serde(default)]
+    pub may_match: bool,
+    /// Whether `until` holds, whatever a cap has left out.
     pub until: bool,
     /// Whether it is flagged.
     pub flagged: bool,
@@ -123,4 +169,10 @@ pub struct CallsMade {
     pub latest_max: u32,
     /// While this stays the same, it has made no other.
     pub checksum: u32,
+    /// How many there are.
+    #[serde(default)]
+    pub count: u64,
+    /// None was earlier than this.
+    #[serde(default)]
+    pub earliest_min: u32,
 }

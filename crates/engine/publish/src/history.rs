@@ -18,11 +18,11 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use tidewater_model::{Rank, Superstep, VertexId};
-use tidewater_programs::{Meaning, Row, Schema};
+use tidewater_programs::{ABSENT, Meaning, Row, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{
-    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Layout, Rule, Summary, Threshold,
-    Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Layout, Rule, RuleChange, Summary,
+    Threshold, Trigger,
 };
 use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
@@ -143,7 +143,8 @@ impl History {
     ) -> Option<CrossingSearch> {
         let through = if searched.is_some() { through.min(after.saturating_add(1)) } else { through };
         let (programs, watched, sets, level) = match trigger {
-            &Trigger::Threshold(Threshold { program, column, value }) => {
+            &Trigger::Threshold(Threshold { program, column, value })
+            | &Trigger::ThresholdAsRule(Threshold { program, column, value }) => {
                 (vec![program], &Expr::Column(column), &[][..], Some(Value::from(value)))
             }
             Trigger::Rule(rule) => (rule.programs().collect(), &rule.condition, &rule.sets[..], None),
@@ -160,9 +161,12 @@ impl History {
         let mut previous = None;
         let schema = &self.layout.schemas[programs[0]];
         let has_caps = !schema.caps().is_empty();
+        let is_optional = || schema.columns[columns[0]].meaning == Meaning::Optional;
+        let empty = (matches!(trigger, Trigger::ThresholdAsRule(_)) && is_optional()).then_some(Value::from(ABSENT));
         // As with a rule, it is a crossing when a cap begins or ceases to leave it open whether a level is reached.
         let side = |value, level, row: &[u8]| match value >= level {
             false if has_caps && schema.may_be_cut(&schema.unpack(row), columns[0]) => Rule::OPEN,
+            true if Some(value) == empty => 0,
             is_reached => is_reached.into(),
         };
         for changes in supersteps {
@@ -189,12 +193,16 @@ impl History {
                 work += items.len().max(Batch::ROWS / 16) * terms;
                 for (item, (&old, &new)) in items.zip(old.iter().zip(&*new)) {
                     let [old_row, new_row] = row_starts.map(|start| &item[start..]);
-                    if level.map_or(old != new, |level| side(old, level, old_row) != side(new, level, new_row)) {
+                    let before = match level {
+                        Some(level) => (side(old, level, old_row) != side(new, level, new_row)).then_some(old as u64),
+                        None => RuleChange::between(old, new).map(RuleChange::pack),
+                    };
+                    if let Some(before) = before {
                         found.crossings.push(Crossing {
                             stamp: changes.stamp,
                             stream_time: changes.stream_time,
                             id: id_of(item),
-                            before: if level.is_some() { old as u64 } else { Rule::shown(new) },
+                            before,
                             after: schema.unpack(new_row),
                             has_converged: programs.iter().all(|&it| changes.stamp.has_converged(it)),
                         });

@@ -163,6 +163,8 @@ pub(crate) mod write_outcomes {
     pub(crate) const STORE_LIMIT: Duration = Duration::from_secs(10);
     /// The outcomes of so many records are kept, which is more than are logged while an append waits for its answer.
     pub(crate) const KEPT_MAX: usize = 1 << 16;
+    /// So many of the last marks are kept, which is about as far as a feed of alerts can be behind without a gap.
+    pub(crate) const MARKS_MAX: usize = 1 << 17;
 }
 
 pub(crate) mod write {

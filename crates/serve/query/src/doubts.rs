@@ -261,6 +261,17 @@ pub(crate) fn refuse_beyond_caps(
     Ok(())
 }
 
+/// Why no row can meet a condition, if that is for a column which the cluster never fills.
+pub(crate) fn idle_cause(catalog: &Catalog, condition: &Expr, sets: &[Vec<Value>]) -> Option<&'static str> {
+    let cause = |column: &usize| catalog.idle_columns.iter().find(|(idle, _)| idle == column).map(|&(_, why)| why);
+    let why = Expr::columns_of([condition]).iter().find_map(cause)?;
+    let any_row = condition.replacing(&as_kept).replacing(&|part| match part {
+        Expr::Column(column) => Some(cause(column).map_or(Expr::within(0, u64::MAX.into()), |_| ZERO)),
+        _ => None,
+    });
+    (may_hold(any_row).evaluate(&Batch::new(1, Vec::new()), sets)[0] <= 0).then_some(why)
+}
+
 /// Leaves a pipeline only the values that are kept.
 pub(crate) fn drop_bounds(pipeline: &mut Pipeline) {
     let grouped = pipeline.grouping.iter_mut().flat_map(|Grouping { keys, aggregates, having }| {

@@ -53,6 +53,6 @@ pub use self::error::QueryError;
 pub use self::execute::{Answer, answer, is_complete, stream};
 pub use self::memory::{Charge, Memory};
 pub use self::plan::{Column, Plan};
-pub use self::rule::{plan_condition, plan_rule};
+pub use self::rule::{first_matches, plan_condition, plan_rule};
 pub use self::syntax::{SQL_BYTES_MAX, check_length};
 pub use self::tables::{Catalog, Naming, Type};

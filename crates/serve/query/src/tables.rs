@@ -83,6 +83,8 @@ pub struct Catalog {
     pub(crate) absent_ids: BTreeSet<VertexId>,
     /// They are read only for a statement that needs them.
     pub(crate) marks: Arc<Marks>,
+    /// The stored columns that are always 0 under the cluster's settings, each with the reason.
+    pub(crate) idle_columns: Vec<(usize, &'static str)>,
 }
 
 #[derive(Clone, Debug)]
@@ -139,6 +141,7 @@ impl Catalog {
         Self {
             programs: layout.schemas.iter().enumerate().map(program).collect(),
             window: layout.epoch.settings.window.map(Window::new),
+            idle_columns: idle_columns(layout),
             ..Self::default()
         }
     }
@@ -278,6 +281,25 @@ impl Catalog {
     fn programs_of(&self, table: Table) -> impl Iterator<Item = (usize, &Program)> {
         self.programs.iter().enumerate().filter(move |_| table.has_results())
     }
+}
+
+fn idle_columns(layout: &Layout) -> Vec<(usize, &'static str)> {
+    let (settings, mut idle) = (&layout.epoch.settings, Vec::new());
+    for (program, (schema, spec)) in layout.schemas.iter().zip(&settings.programs).enumerate() {
+        let number = |column| ResultColumn::Published { program, column }.number();
+        // Only the programs that count calls with fields have caps.
+        if schema.caps().is_empty() {
+            continue;
+        }
+        if settings.window.is_none() {
+            let why = "only a cluster with a window counts calls with fields";
+            idle.extend((0..schema.columns.len()).map(|column| (number(column), why)));
+        } else if spec.parameters.iter().all(|(name, value)| name != "prefixes" || value.is_empty()) {
+            let why = "hour_prefix_seconds is 0 until its program has prefixes, as in recent:prefixes=371209+88216";
+            idle.extend(schema.column("hour_prefix_seconds").map(|column| (number(column), why)));
+        }
+    }
+    idle
 }
 
 /// The name of these counters' program, if it has this column.

@@ -97,6 +97,16 @@ impl Sources {
 
     /// Takes in the next record as the leader does, without applying its updates to anything.
     pub fn take_in(&mut self, position: Position, logged: Attributed) -> Outcome {
+        self.take_in_noting(position, logged, |_| ())
+    }
+
+    /// The same, and each mark that is to be applied goes to `note_mark`.
+    pub fn take_in_noting(
+        &mut self,
+        position: Position,
+        logged: Attributed,
+        mut note_mark: impl FnMut(Change),
+    ) -> Outcome {
         self.ensure_effect(&logged.record, logged.token.as_deref(), logged.yields_to_feeds)?;
         match logged.record {
             Record::Batch(batch) => {
@@ -104,6 +114,9 @@ impl Sources {
                 let tally = self.admit_batch(position, &batch, 0, |_, change| {
                     if let Change::Forget(forget) = change {
                         forgets.push(forget);
+                    }
+                    if change.is_mark() {
+                        note_mark(change);
                     }
                 });
                 self.timeline.forget(position, &forgets, batch.forgetting, self.timeline.stream_time());

@@ -111,6 +111,9 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/rules/check" => {
             [4_096, 20_000].map(|count| json(json!({ "rule": { "when": "flagged" }, "ids": vec![1; count] }))).into()
         }
+        "POST /v1/rules/matches" => ["flagged OR ".repeat(1_400), "flagged OR ".repeat(40_000)]
+            .map(|start| json(json!({ "rule": { "when": start + "flagged" } })))
+            .into(),
         "POST /v1/imports/{file}/undo" => [399, 50_000].map(|count| json(json!({ "with": names(count) }))).into(),
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {

@@ -1,5 +1,7 @@
 //! Stored rules, and their alerts at a webhook.
 
+mod proof;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;

@@ -2,7 +2,8 @@
 
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Community, Export, ExportOptions, Found, Lookup, QueryFormat, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted,
+    Community, Export, ExportOptions, Found, Lookup, Matches, MatchesWanted, QueryFormat, QueryOptions, Rows, Stamp,
+    Stamped, Statement, Wanted,
 };
 
 use crate::{Client, Download, Error};
@@ -63,6 +64,11 @@ impl Pin {
         let query = [("pin", &*self.name), ("program", program), ("members_only", &members_only.to_string())];
         let found: Found<P> = self.client.ask_pinned("/v1/lookup", &query, &Lookup { ids: ids.to_vec() }).await?;
         Ok(found.subscribers)
+    }
+
+    /// Up to [`MATCHES_MAX`](tidewater_api::MATCHES_MAX) of a rule's matches. `A` has the fields of its alerts.
+    pub async fn matches<A: DeserializeOwned>(&self, wanted: &MatchesWanted) -> Result<Matches<A>, Error> {
+        self.client.ask_pinned("/v1/rules/matches", &[("pin", &self.name)], wanted).await
     }
 
     /// Lets the cluster free the superstep. If the gateway cannot be told, the pin lapses by itself.

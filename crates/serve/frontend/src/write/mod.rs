@@ -5,6 +5,7 @@
 
 mod backlog;
 mod outcomes;
+mod recent_marks;
 mod undo;
 
 use std::sync::Arc;

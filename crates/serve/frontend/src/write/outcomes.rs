@@ -5,19 +5,20 @@
 //! a checkpoint, and from then on follows the log with it.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewater_host::{RETRY_PAUSE, Task, Watched, race};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Attributed, Omission, Position, Record, Time, Window};
+use tidewater_model::{Attributed, Change, Omission, Position, Record, Time, VertexId, Window};
 use tidewater_protocol::control::{Checkpoint, ControlState, Skips};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::{Outcome, Sources, Tally};
 
 use super::backlog::{Backlog, Drain};
+use super::recent_marks::RecentMarks;
 use crate::Reader;
 use crate::limits::write_outcomes::{KEPT_MAX, LAG_MAX, STORE_LIMIT, WAIT};
 
@@ -48,6 +49,7 @@ struct Known {
     /// Whether the log has been found to have other records than were read.
     is_refuted: bool,
     backlog: Backlog,
+    marks: RecentMarks,
 }
 
 /// All that the control log says which changes the meaning of the update log's positions.
@@ -102,6 +104,13 @@ impl Outcomes {
         look: impl Fn(&Sources) -> T,
     ) -> Result<(Position, T), OutcomeUnknown> {
         self.once_at(position, |known| (known.position, look(&known.sources))).await
+    }
+
+    /// The marks of some numbers after one position and up to another, in order, and any earlier ones of those that
+    /// have some. `None` if they are no longer known, or not soon.
+    pub async fn marks(&self, stretch: [Position; 2], ids: &BTreeSet<VertexId>) -> Option<Vec<(Position, Change)>> {
+        let looking = self.once_at(stretch[1], |known| known.marks.between(stretch, ids));
+        self.reader.control().host().runtime.within(LAG_MAX, looking).await?.ok()?
     }
 
     /// What has become of a record that has just been acknowledged.
@@ -168,7 +177,8 @@ impl Follower {
         loop {
             let reading = self.read_on(skips).map(|never| match never {});
             let (position, sources) = race(reading, self.await_later_copy(overdue)).await;
-            self.known.update(|known| *known = Known { position, sources, ..Known::default() });
+            let marks = RecentMarks::after(position);
+            self.known.update(|known| *known = Known { position, sources, marks, ..Known::default() });
             overdue = 0;
         }
     }
@@ -217,7 +227,8 @@ impl Follower {
                 known.backlog.note_logged(record.position, batch.updates.len() as u64, now);
             }
             known.backlog.note_cutoff(latest.as_ref().map_or(0, |latest| latest.stamp.cutoff), now);
-            let outcome = logged.map(|logged| known.sources.take_in(record.position, logged));
+            let note_mark = |mark| known.marks.note(record.position, mark);
+            let outcome = logged.map(|logged| known.sources.take_in_noting(record.position, logged, note_mark));
             if known.recent.len() == KEPT_MAX {
                 known.recent.pop_front();
             }

@@ -8,7 +8,7 @@ use tidewater_frontend::{DefaultProgram, ReadError, ensure_on};
 use tidewater_inquiry::{Alert, InquiryError, Profile, Scorers};
 use tidewater_model::VertexId;
 use tidewater_programs::{Meaning, Row, Schema};
-use tidewater_protocol::results::{Crossing, Layout, Rule, Threshold, Trigger};
+use tidewater_protocol::results::{Crossing, Layout, Rule, RuleChange, Threshold, Trigger};
 use tidewater_query::{Catalog, plan_rule};
 
 use crate::refusal::Refusal;
@@ -23,8 +23,9 @@ pub struct Watch {
 
 #[derive(Clone)]
 enum Subject {
-    /// With the program that the client named, if any, and what chooses one otherwise.
-    Threshold { column: usize, value: u64, named: Option<String>, scorers: Scorers },
+    /// With the program that the client named, if any, and what chooses one otherwise. If it is read as a rule, it has
+    /// the schema by which its alerts are shown.
+    Threshold { column: usize, value: u64, named: Option<String>, scorers: Scorers, as_rule: Option<Arc<Schema>> },
     /// With the programs up to the last that it reads, on which the meaning of its names depends.
     Rule { rule: Arc<Rule>, programs: Vec<Schema> },
 }
@@ -33,6 +34,7 @@ impl Watch {
     /// By default it watches the first score, or else the first program's first column that holds no ids.
     pub fn new(
         subscription: &Subscription,
+        as_rule: bool,
         layout: &Layout,
         scorers: &Scorers,
         control: &Control,
@@ -60,19 +62,20 @@ impl Watch {
             return Err(Refusal::malformed(format!("threshold is from 1 to {value_max}")));
         }
         let named = subscription.program.clone();
-        let subject = Subject::Threshold { column, value: subscription.threshold, named, scorers: scorers.clone() };
+        let (value, as_rule) = (subscription.threshold, as_rule.then(|| Arc::new(in_integers(schema))));
+        let subject = Subject::Threshold { column, value, named, scorers: scorers.clone(), as_rule };
         Ok(Self { schema: Arc::new(schema.clone()), subject, control: control.clone() })
     }
 
     /// The rule's columns choose the program, and `named` may only confirm that.
     pub async fn of_rule(
-        condition: &str,
+        (condition, until): (&str, Option<&str>),
         named: Option<&str>,
         layout: &Layout,
         control: &Control,
         programs: &DefaultProgram,
     ) -> Result<Self, Refusal> {
-        let rule = plan_rule(condition, &Catalog::for_rules(control, layout, programs)).await?;
+        let rule = plan_rule(condition, until, &Catalog::for_rules(control, layout, programs)).await?;
         let read = &layout.schemas[rule.program].name;
         if let Some(named) = named.filter(|&named| named != read) {
             return Err(Refusal::malformed(format!("this rule reads {read}; write its columns as {named}_COLUMN")));
@@ -82,10 +85,7 @@ impl Watch {
 
     /// The same for a rule that has been planned for this layout.
     pub fn of_planned(rule: Rule, layout: &Layout, control: &Control) -> Self {
-        let mut schema = layout.schemas[rule.program].clone();
-        // A rule's alerts show the integers that the rule reads, as a query does.
-        let fractions = schema.columns.iter_mut().filter(|column| matches!(column.meaning, Meaning::Fraction { .. }));
-        fractions.for_each(|column| column.meaning = Meaning::Number);
+        let mut schema = in_integers(&layout.schemas[rule.program]);
         for column in schema.columns.iter_mut().filter(|column| column.name == "matches") {
             column.name = format!("{}_matches", schema.name);
         }
@@ -116,9 +116,11 @@ impl Watch {
                 .is_some_and(|found| found.name == schema.name && found.columns == schema.columns)
         };
         let (program, is_same, trigger) = match &self.subject {
-            Subject::Threshold { column, value, named, scorers } => {
+            Subject::Threshold { column, value, named, scorers, as_rule } => {
                 let program = scorers.choose(layout, named.as_deref())?;
-                (program, is_at(program, &self.schema), Threshold { program, column: *column, value: *value }.into())
+                let threshold = Threshold { program, column: *column, value: *value };
+                let trigger = if as_rule.is_some() { Trigger::ThresholdAsRule(threshold) } else { threshold.into() };
+                (program, is_at(program, &self.schema), trigger)
             }
             Subject::Rule { rule, programs } => {
                 let is_same = programs.iter().enumerate().all(|(program, schema)| is_at(program, schema));
@@ -135,16 +137,35 @@ impl Watch {
     pub fn is_unscored(&self, crossing: &Crossing) -> bool {
         let (schema, columns) = match &self.subject {
             Subject::Threshold { column, .. } => (&*self.schema, vec![*column]),
-            Subject::Rule { rule, programs } if crossing.before > 0 => (&programs[rule.program], rule.columns()),
+            Subject::Rule { rule, programs } if RuleChange::unpack(crossing.before).shown > 0 => {
+                (&programs[rule.program], rule.columns())
+            }
             Subject::Rule { .. } => return false,
         };
         let mut read = columns.into_iter().filter_map(|column| schema.columns.get(column));
         !schema.is_scored(&crossing.after) && read.any(|it| !matches!(it.meaning, Meaning::Boolean | Meaning::Unscored))
     }
 
+    /// A crossing as the stream tells it, unless all that is new is that `until` holds.
+    pub fn change(&self, crossing: &Crossing) -> Option<Crossing> {
+        let Subject::Rule { .. } = self.subject else { return Some(*crossing) };
+        let change = RuleChange::unpack(crossing.before);
+        change.is_new.then_some(Crossing { before: change.shown, ..*crossing })
+    }
+
+    /// If `until` has begun to hold, the crossing by which that is told.
+    pub fn ending(&self, crossing: &Crossing) -> Option<Crossing> {
+        let Subject::Rule { .. } = self.subject else { return None };
+        let is_met = RuleChange::unpack(crossing.before).ends?;
+        Some(Crossing { before: Rule::shown(is_met.into()), ..*crossing })
+    }
+
     pub fn alert(&self, crossing: &Crossing) -> Alert {
-        let column = if let Subject::Threshold { column, .. } = self.subject { Some(column) } else { None };
-        Alert::new(&self.schema, column, &Crossing { after: self.shown(crossing.after), ..*crossing })
+        let (schema, column) = match &self.subject {
+            Subject::Threshold { column, as_rule, .. } => (as_rule.as_ref().unwrap_or(&self.schema), Some(*column)),
+            Subject::Rule { .. } => (&self.schema, None),
+        };
+        Alert::new(schema, column, &Crossing { after: self.shown(crossing.after), ..*crossing })
     }
 
     /// A subscriber with this row of the program, as an alert would show it.
@@ -162,4 +183,12 @@ impl Watch {
             _ => row,
         }
     }
+}
+
+/// A rule's alerts show the integers that the rule reads, as a query does.
+fn in_integers(schema: &Schema) -> Schema {
+    let mut schema = schema.clone();
+    let fractions = schema.columns.iter_mut().filter(|column| matches!(column.meaning, Meaning::Fraction { .. }));
+    fractions.for_each(|column| column.meaning = Meaning::Number);
+    schema
 }

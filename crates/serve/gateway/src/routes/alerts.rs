@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize, Serializer};
 use tidewater_api as api;
-use tidewater_api::{AlertPlace, COLUMN_HEADER, Interest, PROGRAM_HEADER, Subscription, Wanted};
+use tidewater_api::{AlertPlace, COLUMN_HEADER, PROGRAM_HEADER, Subscription, Wanted};
 use tidewater_frontend::{Health, ReadError};
 use tidewater_inquiry::Scorers;
 use tidewater_model::{ClusterId, Superstep};
@@ -38,11 +38,14 @@ use crate::refusal::Refusal;
 type Event<'a> = api::AlertEvent<Told<'a>>;
 
 /// An alert that is made only while it is written, since one superstep may have millions.
-struct Told<'a>(&'a Watch, &'a Crossing);
+struct Told<'a>(&'a Watch, &'a Crossing, Telling);
+
+/// What an alert makes of its crossing, if that has such an alert.
+type Telling = fn(&Watch, &Crossing) -> Option<Crossing>;
 
 impl Serialize for Told<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.alert(self.1).serialize(serializer)
+        self.2(self.0, self.1).map(|told| self.0.alert(&told)).serialize(serializer)
     }
 }
 
@@ -74,19 +77,32 @@ pub struct Watched {
     /// Tell of values that reach this, and of those that fall below it again. It is an integer as `raw` shows them.
     #[param(minimum = 1)]
     threshold: Option<u64>,
+    /// Read the threshold as a rule would: alerts show integers, and an empty value is below it.
+    #[serde(default)]
+    as_rule: bool,
     /// In place of a threshold, a condition in SQL on a subscriber's results. Each alert says whether it now `matches`.
     #[serde(rename = "where")]
     condition: Option<String>,
+    /// With `where`, a condition under which no subscriber matches. Events list those for whom it begins to hold as `ended`.
+    until: Option<String>,
+}
+
+enum Interest<'a> {
+    Threshold(Subscription),
+    Rule(&'a str),
 }
 
 impl Watched {
-    fn interest(&self) -> Result<Interest, Refusal> {
-        match (self.threshold, self.condition.clone()) {
-            (Some(threshold), None) => {
-                Ok(Subscription { program: self.program.clone(), column: self.column.clone(), threshold }.into())
+    fn interest(&self) -> Result<Interest<'_>, Refusal> {
+        match (self.threshold, &self.condition) {
+            (Some(threshold), None) if self.until.is_none() => {
+                let (program, column) = (self.program.clone(), self.column.clone());
+                Ok(Interest::Threshold(Subscription { program, column, threshold }))
             }
-            (None, Some(condition)) if self.column.is_none() => Ok(Interest::Rule { condition }),
-            _ => Err(Refusal::malformed("give either `threshold`, and perhaps `column`, or a rule as `where`")),
+            (None, Some(condition)) if self.column.is_none() => Ok(Interest::Rule(condition)),
+            _ => Err(Refusal::malformed(
+                "give either `threshold`, and perhaps `column`, or a rule as `where`, and perhaps `until`",
+            )),
         }
     }
 }
@@ -132,10 +148,13 @@ pub async fn alerts(
     // Before the rule is planned, which takes time even if it is then refused.
     account.scans.admit(FEED_COST).await;
     let watch = match interest {
-        Interest::Threshold(subscription) => Watch::new(&subscription, &newest.layout, &scorers, reader.control())?,
-        Interest::Rule { condition } => {
+        Interest::Threshold(subscription) => {
+            Watch::new(&subscription, watched.as_rule, &newest.layout, &scorers, reader.control())?
+        }
+        Interest::Rule(condition) => {
             let (named, programs) = (watched.program.as_deref(), cluster.default_program());
-            Watch::of_rule(&condition, named, &newest.layout, reader.control(), programs).await?
+            Watch::of_rule((condition, watched.until.as_deref()), named, &newest.layout, reader.control(), programs)
+                .await?
         }
     };
     let program = [(PROGRAM_HEADER, watch.program().to_owned())];
@@ -289,12 +308,16 @@ impl Feed {
         let mut place = told.max(run.after);
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
             let tidewater_protocol::results::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
-            let told = crossings.iter().map(|it| Told(&self.watch, it));
-            let (unscored, alerts) = told.partition(|Told(watch, crossing)| watch.is_unscored(crossing));
+            let told = |telling: Telling| {
+                let told = crossings.iter().filter(move |it| telling(&self.watch, it).is_some());
+                told.map(move |it| Told(&self.watch, it, telling))
+            };
+            let (unscored, alerts) = told(Watch::change).partition(|it| self.watch.is_unscored(it.1));
+            let ended = told(Watch::ending).collect();
             let previous = std::mem::replace(&mut place, superstep);
             let superstep =
                 if has_replicas { Numbering::first_of_same_cutoff(superstep).max(previous + 1) } else { superstep };
-            (place, Event::Alerts { superstep, cutoff, time: crossings[0].stream_time, alerts, unscored })
+            (place, Event::Alerts { superstep, cutoff, time: crossings[0].stream_time, alerts, unscored, ended })
         });
         gap.into_iter().chain(supersteps).collect()
     }

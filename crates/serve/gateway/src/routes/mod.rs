@@ -87,6 +87,7 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(query::query))
         .routes(routes!(rules::list))
         .routes(routes!(rules::check))
+        .routes(routes!(rules::matches))
         .route_layer(from_fn(background::route));
     let readers = OpenApiRouter::new()
         .routes(routes!(screen::screen))

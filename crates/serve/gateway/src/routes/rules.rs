@@ -1,6 +1,6 @@
 //! The rules that a cluster keeps in its control log, and checking numbers against a rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,17 +8,19 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::{Extension, Json};
 use tidewater_api::{
-    CHECKED_IDS_MAX, CallsMade, Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standing,
-    Standings, Wanted,
+    CHECKED_IDS_MAX, CallsMade, Conditions, LOOKUP_IDS_MAX, LoggedMark, MATCHES_MAX, Matches, MatchesWanted, Rule,
+    RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standing, Standings, Wanted,
 };
 use tidewater_cluster::control::Control;
 use tidewater_frontend::Pin;
-use tidewater_inquiry::Profile;
+use tidewater_inquiry::{Alert, Profile};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Mark, VertexId};
+use tidewater_model::{Change, Mark, Position, VertexId};
 use tidewater_protocol::control::{RULES_MAX, StoredRule, StoredRules};
-use tidewater_protocol::results;
-use tidewater_query::{Catalog, Memory, Naming, Plan, QueryError, SQL_BYTES_MAX, plan_condition, plan_rule};
+use tidewater_protocol::results::{self, Crossing};
+use tidewater_query::{
+    Catalog, Memory, Naming, Plan, QueryError, SQL_BYTES_MAX, first_matches, plan_condition, plan_rule,
+};
 
 use super::query::memory;
 use crate::budget::Account;
@@ -51,7 +53,7 @@ pub async fn list(
     let (stored, revision) = control.read(|state| (state.rules().clone(), state.orders_revision()));
     for (name, StoredRule { when, until }) in stored {
         let conditions = Conditions { when, until };
-        let fault = plan_rule(&conditions.opening(), &catalog).await.err().map(|fault| fault.to_string());
+        let fault = plan_opening(&conditions, &catalog).await.err().map(|fault| fault.to_string());
         rules.push(Rule { name, conditions, fault });
     }
     Ok(Json(Rules { rules, orders_revision: Some(revision) }))
@@ -129,23 +131,85 @@ pub async fn check(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
-    let RuleCheck { rule, ids } = body.receive(QUERY_BODY).await?.json(&headers)?;
+    let RuleCheck { rule, ids, marks_after } = body.receive(QUERY_BODY).await?.json(&headers)?;
     if ids.len() > CHECKED_IDS_MAX {
         return Err(Refusal::malformed(format!("at most {CHECKED_IDS_MAX} numbers can be checked at once")));
     }
     let answer = async |shared: Arc<SharedPin>| {
         let pin = shared.pin();
         let catalog = Catalog::for_rules(pin.control(), pin.layout(), cluster.default_program());
-        Ok(stamped(pin.stamp(), standings(pin, &catalog, &rule, &ids, memory(&account)).await?))
+        let mut standings = standings(pin, &catalog, &rule, &ids, memory(&account)).await?;
+        if let Some(after) = marks_after {
+            let ids = BTreeSet::from_iter(ids.iter().copied());
+            let marks = cluster.outcomes().await?.marks([after, pin.stamp().cutoff], &ids).await;
+            standings.marks = marks.map(|marks| marks.into_iter().map(logged_mark).collect());
+        }
+        Ok(stamped(pin.stamp(), standings))
     };
     pins.inquire(&account, moment, answer).await
 }
 
-/// A rule as it opens alerts, and each of its conditions by itself.
+fn logged_mark((position, change): (Position, Change)) -> LoggedMark {
+    let (mark, expected) = match change {
+        Change::Flag(_) => (Some(Mark::Flagged), None),
+        Change::Clear(_) => (Some(Mark::Cleared), None),
+        Change::MarkIf { expected, mark, .. } => (mark, Some(expected)),
+        _ => (None, None),
+    };
+    let name = |mark| Mark::state_name(mark).to_owned();
+    LoggedMark { id: change.ends().0, position, state: name(mark), expected: expected.map(name) }
+}
+
+/// Who matches a rule
+///
+/// It is decided as for the stream of alerts, so a feed catches up by this. For more, ask again under the same pin, from
+/// after the last id. The audit log keeps the rule.
+#[utoipa::path(post, path = "/v1/rules/matches", tag = "Reads", params(PinName, Wanted), request_body = MatchesWanted,
+    responses((status = OK, description = "The first matches", body = Stamped<Matches<tidewater_api::Alert>>)),
+)]
+pub async fn matches(
+    State(cluster): State<Arc<Cluster>>,
+    State(pins): State<Arc<Pins>>,
+    State(security): State<Arc<Security>>,
+    Extension(caller): Extension<Caller>,
+    moment: Moment,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let MatchesWanted { rule, from } = body.receive(QUERY_BODY).await?.json(&headers)?;
+    let answer = async |shared: Arc<SharedPin>| {
+        let pin = shared.pin();
+        let catalog = Catalog::for_rules(pin.control(), pin.layout(), cluster.default_program());
+        let opening = plan_opening(&rule, &catalog).await?;
+        let sql = format!("SELECT * FROM subscribers WHERE {}", rule.opening());
+        security.audit().record(&caller, vec![Action::Query { sql: &sql, superstep: pin.stamp().superstep }]).await?;
+        let memory = memory(&caller.account);
+        let ids = first_matches(&opening, from, MATCHES_MAX, pin, &memory).await?;
+        // Each is held once as it is, and once as a text of about that size.
+        let mut charge = memory.charge();
+        charge.set(2 * ids.len() * size_of::<Alert>()).await?;
+        Ok(stamped(pin.stamp(), as_alerts(pin, opening, &ids).await?))
+    };
+    pins.inquire(&caller.account, moment, answer).await
+}
+
+async fn as_alerts(pin: &Pin, rule: results::Rule, ids: &[VertexId]) -> Result<Matches<Alert>, Refusal> {
+    let (stamp, stream_time) = (pin.stamp(), pin.summary().stream_time.time);
+    let has_converged = rule.programs().all(|it| stamp.has_converged(it));
+    let (watch, mut numbers) = (Watch::of_planned(rule.clone(), pin.layout(), pin.control()), Vec::new());
+    for ids in ids.chunks(LOOKUP_IDS_MAX) {
+        numbers.extend(pin.lookup(ids).await?.into_iter().flatten().map(|found| {
+            let (before, after) = (results::Rule::shown(rule.outcome(&found.rows)), found.rows[rule.program]);
+            watch.alert(&Crossing { stamp, stream_time, id: found.id, before, after, has_converged })
+        }));
+    }
+    Ok(Matches { time: stream_time, numbers })
+}
+
+/// A rule as it opens alerts, and its `when` by itself.
 struct Planned {
     opening: results::Rule,
     when: results::Rule,
-    until: Option<results::Rule>,
 }
 
 async fn plan(conditions: &Conditions, catalog: &Catalog) -> Result<Planned, Refusal> {
@@ -153,12 +217,11 @@ async fn plan(conditions: &Conditions, catalog: &Catalog) -> Result<Planned, Ref
     if when.len() + until.as_ref().map_or(0, String::len) > RULE_BYTES_MAX {
         return Err(Refusal::malformed(format!("a rule's conditions may have {RULE_BYTES_MAX} bytes between them")));
     }
-    let when = plan_condition(when, catalog).await?;
-    let until = match until {
-        Some(until) => Some(plan_condition(until, catalog).await?),
-        None => None,
-    };
-    Ok(Planned { opening: plan_rule(&conditions.opening(), catalog).await?, when, until })
+    Ok(Planned { when: plan_condition(when, catalog).await?, opening: plan_opening(conditions, catalog).await? })
+}
+
+async fn plan_opening(Conditions { when, until }: &Conditions, catalog: &Catalog) -> Result<results::Rule, QueryError> {
+    plan_rule(when, until.as_deref(), catalog).await
 }
 
 async fn standings(
@@ -168,17 +231,19 @@ async fn standings(
     ids: &[VertexId],
     memory: Memory,
 ) -> Result<Standings<Profile>, Refusal> {
-    let Planned { opening, when, until } = plan(rule, catalog).await?;
+    let Planned { opening, when } = plan(rule, catalog).await?;
     let (program, has_converged) = (opening.program, opening.programs().all(|it| pin.stamp().has_converged(it)));
-    let watch = Watch::of_planned(opening, pin.layout(), pin.control());
+    let watch = Watch::of_planned(opening.clone(), pin.layout(), pin.control());
     let marks = BTreeMap::from_iter(pin.marks(ids).await?.into_iter().map(|(id, mark, _)| (id, mark)));
     let calls = calls_made(pin, ids, &memory).await?;
     let numbers = ids.iter().zip(pin.lookup(ids).await?).map(|(id, found)| {
         let rows = found.map_or_else(|| catalog.vacant_rows(), |found| found.rows);
+        let outcome = when.outcome(&rows);
         Standing {
             subscriber: watch.profile(*id, rows[program], has_converged),
-            matches: when.outcome(&rows) == 1,
-            until: until.as_ref().is_some_and(|until| until.outcome(&rows) == 1),
+            matches: outcome == 1,
+            may_match: outcome == results::Rule::OPEN,
+            until: rule.until.is_some() && opening.outcome(&rows) >= results::Rule::ENDED,
             flagged: marks.get(id) == Some(&Mark::Flagged),
             cleared: marks.get(id) == Some(&Mark::Cleared),
             calls: calls.get(id).copied(),
@@ -189,7 +254,7 @@ async fn standings(
         let shown = state.undos().iter().filter(|undo| undo.record.position <= pin.stamp().cutoff);
         shown.map(|undo| [undo.began(), undo.record.position]).collect()
     });
-    Ok(Standings { time: pin.summary().stream_time.time, window_s, undone, numbers: numbers.collect() })
+    Ok(Standings { time: pin.summary().stream_time.time, window_s, undone, marks: None, numbers: numbers.collect() })
 }
 
 /// Calls end a whole step of the window at a time. So a new one raises their count, or else the first time moves too.
@@ -205,7 +270,8 @@ async fn calls_made(pin: &Pin, ids: &[VertexId], memory: &Memory) -> Result<BTre
         let cells = tidewater_query::answer(&plan, pin, memory).await?.cells;
         for &[id, latest_max, last, first, calls] in cells.as_chunks().0 {
             let checksum = mix_all([last, first, calls].map(|it| it as u64)) as u32;
-            made.insert(id as VertexId, CallsMade { latest_max: latest_max as u32, checksum });
+            let (latest_max, count, earliest_min) = (latest_max as u32, calls as u64, first as u32);
+            made.insert(id as VertexId, CallsMade { latest_max, checksum, count, earliest_min });
         }
     }
     Ok(made)

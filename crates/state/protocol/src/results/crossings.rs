@@ -26,6 +26,7 @@ pub struct Threshold {
 }
 
 /// A condition on a vertex's results. Each change of its outcome, which is 0, 1 or [`Rule::OPEN`], is a crossing.
+/// One with an `until` has [two more](Rule::ENDED), and crosses too when that begins to hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
     /// The number of the first program that it reads, whose row its crossings have.
@@ -43,12 +44,17 @@ impl Rule {
     /// The outcome for a row that does not match by what is kept, but may by what a cap has left out.
     pub const OPEN: Value = 2;
 
+    /// The outcome while its `until` surely holds, and its `when` does not.
+    pub const ENDED: Value = 3;
+    /// The same while both hold.
+    pub const ENDED_THOUGH_MET: Value = 4;
+
     /// What a crossing to this outcome has as its [`before`](Crossing::before).
     pub const fn shown(outcome: Value) -> u64 {
         match outcome {
-            0 => 1,
             1 => 0,
-            _ => 2,
+            Self::OPEN => 2,
+            _ => 1,
         }
     }
 
@@ -69,12 +75,46 @@ impl Rule {
     }
 }
 
+/// What a crossing of a [`Rule`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RuleChange {
+    /// The new outcome, as it is [shown](Rule::shown).
+    pub shown: u64,
+    /// Whether that differs from the one before.
+    pub is_new: bool,
+    /// If `until` has begun to hold, whether `when` does too.
+    pub ends: Option<bool>,
+}
+
+impl RuleChange {
+    /// `None` if going from one outcome to the other is no crossing.
+    #[inline]
+    pub fn between(old: Value, new: Value) -> Option<Self> {
+        let ends = (old < Rule::ENDED && new >= Rule::ENDED).then_some(new == Rule::ENDED_THOUGH_MET);
+        let (shown, is_new) = (Rule::shown(new), Rule::shown(old) != Rule::shown(new));
+        (is_new || ends.is_some()).then_some(Self { shown, is_new, ends })
+    }
+
+    /// As a crossing's [`before`](Crossing::before), which without an `until` is just the outcome as it is shown.
+    pub fn pack(self) -> u64 {
+        self.shown | u64::from(!self.is_new) << 2 | self.ends.map_or(0, |is_met| 1 << 3 | u64::from(is_met) << 4)
+    }
+
+    /// The inverse.
+    pub fn unpack(packed: u64) -> Self {
+        let bit = |number: u32| packed >> number & 1 == 1;
+        Self { shown: packed & 3, is_new: !bit(2), ends: bit(3).then_some(bit(4)) }
+    }
+}
+
 /// What a feed of alerts watches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Trigger {
     Threshold(Threshold),
     Rule(Arc<Rule>),
+    /// A threshold that an empty value is below, as it would be in a rule.
+    ThresholdAsRule(Threshold),
 }
 
 impl From<Threshold> for Trigger {
@@ -94,7 +134,7 @@ pub struct Crossing {
     /// The vertex.
     pub id: VertexId,
     /// The watched column's value in the superstep before. For a rule it is 0 if the vertex now matches, 1 if it does
-    /// not, and 2 if a cap leaves that [open](Rule::OPEN).
+    /// not, and 2 if a cap leaves that [open](Rule::OPEN). An `until` [adds to that](RuleChange::pack).
     pub before: u64,
     /// Its row in this one. The columns of ids say nothing if a rule reads several programs.
     pub after: Row,

@@ -10,7 +10,8 @@ mod summary;
 
 pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
 pub use self::crossings::{
-    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Rule, Threshold, Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_CONSISTENCY_CHECKS, Rule, RuleChange, Threshold,
+    Trigger,
 };
 pub use self::digests::Digests;
 pub use self::pins::{

@@ -1,7 +1,8 @@
 //! `tidewater feed alerts`.
 
+use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tidewater_client::Subscription;
@@ -70,10 +71,19 @@ pub async fn run(arguments: Arguments, figures: &Figures) -> Result<()> {
         }
         None => {
             let url = webhook.unwrap_or_default();
-            let identity = serde_json::to_string(&(&url, &name, threshold, &program, &column))?;
-            let state = state.map_or_else(|| default_state(&identity), Ok)?;
+            let named =
+                |threshold| default_state(&serde_json::to_string(&(&url, &name, threshold, &program, &column))?);
+            let (state, earlier_states) = match (state, threshold) {
+                (Some(state), _) => (state, Vec::new()),
+                (None, None) => (named(None)?, Vec::new()),
+                (None, Some(own)) => {
+                    let others = other_thresholds(&named(None)?.with_extension("thresholds"), own)?;
+                    (named(threshold)?, others.into_iter().map(|it| named(Some(it))).collect::<Result<_>>()?)
+                }
+            };
             tracing::info!("the feed keeps its state in {}", state.display());
-            Destination::Webhook { url, authorization: std::env::var("TIDEWATER_WEBHOOK_AUTHORIZATION").ok(), state }
+            let authorization = std::env::var("TIDEWATER_WEBHOOK_AUTHORIZATION").ok();
+            Destination::Webhook { url, authorization, state, earlier_states }
         }
     };
     let watched = match (rule, threshold) {
@@ -83,6 +93,15 @@ pub async fn run(arguments: Arguments, figures: &Figures) -> Result<()> {
     };
     let feed = AlertFeed { watched, destination, has_reasons: arguments.reasons };
     match feed.run(&arguments.connection.client()?, figures).await? {}
+}
+
+/// Notes a threshold in the folder that has an empty file for each that a webhook has had, and lists the others.
+fn other_thresholds(folder: &Path, own: u64) -> Result<Vec<u64>> {
+    let noted = fs::create_dir_all(folder).and_then(|()| fs::write(folder.join(own.to_string()), ""));
+    let files = noted.and_then(|()| fs::read_dir(folder));
+    let files =
+        files.with_context(|| format!("cannot keep the feed's state in {}, so give --state", folder.display()))?;
+    Ok(files.filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok()).filter(|&it| it != own).collect())
 }
 
 /// The same feed finds the same file, whichever folder it is started in.

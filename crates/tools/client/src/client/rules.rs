@@ -73,8 +73,16 @@ impl Client {
         ids: &[VertexId],
         wanted: Wanted,
     ) -> Result<Stamped<Standings<P>>, Error> {
-        let check = RuleCheck { rule: rule.clone(), ids: ids.to_vec() };
-        let body = &serde_json::to_vec(&check).expect("plain data always serialises");
+        self.standings(&RuleCheck { rule: rule.clone(), ids: ids.to_vec(), marks_after: None }, wanted).await
+    }
+
+    /// The same, perhaps with their recent marks.
+    pub async fn standings<P: DeserializeOwned>(
+        &self,
+        check: &RuleCheck,
+        wanted: Wanted,
+    ) -> Result<Stamped<Standings<P>>, Error> {
+        let body = &serde_json::to_vec(check).expect("plain data always serialises");
         let checking = self.session.persist(QUERY_LIMIT, |gateway| async move {
             let request = gateway.request(Method::POST, "/v1/rules/check").header(CONTENT_TYPE, "application/json");
             gateway.fetch::<Stamped<_>>(request.query(&self.session.not_behind(wanted)).body(body.clone())).await

@@ -4,12 +4,17 @@
 //! |---|---|
 //! | `relay` | Following the cluster's crossings, and catching up after a gap |
 //! | `open` | Which alerts are open, and when each closes |
-//! | `matches` | Everyone who matches at present |
+//! | `marks` | Which marks came after an alert opened |
+//! | `subject`, `matches` | What the feed watches, and everyone who matches that at present |
+//! | `note` | What it keeps beside its place |
 //! | `topic`, `webhook` | The two [`Outlet`]s, each of which also keeps the feed's state |
 
+mod marks;
 mod matches;
+mod note;
 mod open;
 mod relay;
+mod subject;
 mod topic;
 mod webhook;
 
@@ -85,6 +90,8 @@ pub enum Destination {
         authorization: Option<String>,
         /// The file in which the feed keeps its place and its open alerts.
         state: PathBuf,
+        /// Its files under other thresholds. While `state` has nothing, it takes over the one that no feed is using.
+        earlier_states: Vec<PathBuf>,
     },
 }
 
@@ -99,7 +106,8 @@ impl AlertFeed {
                     error = outlet.drain_reports() => Err(error),
                 }
             }
-            Destination::Webhook { url, authorization, state } => {
+            Destination::Webhook { url, authorization, state, earlier_states } => {
+                webhook::take_over(state, earlier_states)?;
                 relay::run(self, client, &WebhookOutlet::open(url, authorization.as_deref(), state)?, figures).await
             }
         }
@@ -128,7 +136,7 @@ struct Record {
 
 /// What an outlet has kept for a feed.
 struct Kept {
-    /// The place up to which all has been delivered, with the digest of what was watched then, if that was noted.
+    /// The place up to which all has been delivered, with its [note](note::Note), if it has one.
     place: Option<(AlertPlace, Option<String>)>,
     /// Whether no feed has ever sent here, so that having no place is no gap.
     is_first: bool,

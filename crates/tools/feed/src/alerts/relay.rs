@@ -1,39 +1,45 @@
 //! Following a cluster's crossings to an outlet.
 //!
-//! Alerts open at crossings, so none is missed however briefly it matched. They close at *reviews*, which ask how the
-//! open ones stand. A review, like a catch-up, is of some superstep, and takes effect in that one's turn.
+//! Alerts open at crossings, so none is missed however briefly it matched, and close at those that prove a mark or an
+//! `until`. So a feed that is behind tells what it would have told at once. Other closings come from *reviews*, which ask
+//! how the open alerts stand. A review, like a catch-up, is of some superstep, and takes effect in that one's turn.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use serde_json::Value;
 use tidewater_client::{
-    AlertEvent, AlertPlace, Alerts, CHECKED_IDS_MAX, Client, ClusterId, Conditions, Interest, Stamped, Standings,
+    AlertEvent, AlertPlace, CHECKED_IDS_MAX, Client, ClusterId, Conditions, Interest, RuleCheck, Stamped, Standings,
     Wanted,
 };
 use tidewater_model::hash::checksum;
 use tidewater_model::{Position, Superstep, Time, VertexId};
 
-use super::matches::all_matches;
-use super::open::{Closing, Entry, Marks, Moment, Stage};
+use super::marks::{MarkLog, Marks, noted};
+use super::matches::{CatchUp, all_matches};
+use super::note::Note;
+use super::open::{Closing, Entry, Moment, Stage, Verdict};
+use super::subject::Subject;
 use super::{Alert, AlertFeed, Kept, Outlet, Record, Watched, json, number_of};
 use crate::{Error, Figures, persist};
 
 const REVIEW_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// New alerts wait for a review, so after this long it leaves the rest of the open ones to the next.
 const REVIEW_TIME: Duration = Duration::from_millis(100);
-/// However slow they are, reviews take no more than about a tenth of the time.
-const REVIEW_PAUSE_FACTOR: u32 = 10;
+/// Slow reviews take about a tenth of the time.
+const REVIEW_PAUSE_FACTOR: u32 = 9;
+/// A review that would need a longer pause has waited for the cluster, which is no work.
+const REVIEW_PAUSE_MAX: Duration = Duration::from_secs(5);
+/// A feed that hears nothing for so long, or whose destination holds it up, has been away as if it were down.
+const ABSENCE: Duration = Duration::from_secs(10);
 /// Listing the rules costs an append to the control log.
 const RULE_CHECK_EVERY: Duration = Duration::from_secs(10);
 const SWITCHED_OFF_PAUSE: Duration = Duration::from_secs(5);
 const REASONS_AT_ONCE: usize = 4;
 const CONTACTS_OF_A_REASON: usize = 5;
-/// Follows the digest beside a place from which the feed has yet to catch up.
-const BEHIND: &str = "+behind";
 
 type Review = Stamped<Standings<Alert>>;
 
@@ -46,21 +52,18 @@ pub(super) async fn run(
     let Kept { mut place, mut is_first, mut entries } = outlet.kept().await?;
     loop {
         let stored = stored_rule(feed, client).await?;
-        let interest = match (&feed.watched, &stored) {
-            (Watched::Threshold(subscription), _) => subscription.clone().into(),
-            (Watched::Changes { condition, .. }, _) => Interest::Rule { condition: condition.clone() },
-            (Watched::Rule(_), stored) => {
-                Interest::Rule { condition: stored.iter().map(Conditions::opening).collect() }
-            }
-        };
-        let digest = format!("{:016x}", checksum(0, json(&interest).as_bytes()));
-        // Those who met another rule or threshold have been told, so a place that was kept for that one is none.
+        let (watched, interest) = interests(&feed.watched, stored.as_ref());
+        let digest = format!("{:016x}", checksum(0, json(&watched).as_bytes()));
         let (after, note) = place.take().unzip();
-        let note = note.flatten().unwrap_or_else(|| digest.clone());
-        let after = after.filter(|_| note.trim_end_matches(BEHIND) == digest);
-        let (client, must_catch_up) = (client.anew(), after.is_none() || note.ends_with(BEHIND));
-        let entries = &mut entries;
-        let mut relay = Relay { feed, client, outlet, figures, stored, digest, must_catch_up, told: 0, entries };
+        let note = Note::read(&note.flatten().unwrap_or_else(|| digest.clone()));
+        // Those who met another rule or threshold have been told, so a place that was kept for that one is none.
+        let after = after.filter(|_| note.digest == digest);
+        // An alert is kept before its place, and all the crossings before it have been heard.
+        let later = entries.values().filter(|it| after.is_some_and(|after| it.opened.superstep > after.superstep));
+        let later = later.filter(|it| after.is_some_and(|after| it.opened.cluster == after.cluster));
+        let note = Note { digest, time: later.map(|it| it.opened.time).fold(note.time, Time::max), ..note };
+        let (client, entries, was_away) = (client.anew(), &mut entries, Cell::new(true));
+        let mut relay = Relay { feed, client, outlet, figures, stored, note, told: 0, was_away, entries };
         match relay.follow(interest, after, std::mem::take(&mut is_first)).await {
             Ok(()) => tracing::info!("the rule has been replaced, so the feed begins again with a gap"),
             Err(error) if error.is_switched_off() => {
@@ -82,13 +85,37 @@ async fn stored_rule(feed: &AlertFeed, client: &Client) -> Result<Option<Conditi
     Ok(Some(rule.ok_or_else(missing)?.conditions))
 }
 
+/// What a feed watches, and what it asks the cluster for, which tells it more.
+fn interests(watched: &Watched, stored: Option<&Conditions>) -> (Interest, Interest) {
+    let rule = |condition| Interest::Rule { condition };
+    match (watched, stored.cloned()) {
+        (Watched::Threshold(it), _) => {
+            (it.clone().into(), Interest::ThresholdAsRule { subscription: it.clone(), as_rule: true })
+        }
+        (Watched::Changes { condition, .. }, _) => (rule(condition.clone()), rule(condition.clone())),
+        (Watched::Rule(_), stored) => {
+            let stored = stored.expect("a feed of a rule has read it");
+            let opening = rule(stored.opening());
+            match stored.until {
+                Some(until) => (opening, Interest::RuleUntil { condition: stored.when, until }),
+                None => (opening, rule(stored.when)),
+            }
+        }
+    }
+}
+
+fn pause_after_review(took: Duration) -> Duration {
+    (REVIEW_PAUSE_FACTOR * took).clamp(REVIEW_PAUSE_MIN, REVIEW_PAUSE_MAX)
+}
+
 async fn standings(
     client: &Client,
     wanted: Wanted,
-    numbers: &[VertexId],
+    (ids, marks_after): (Vec<VertexId>, Option<Position>),
     subject: &Subject,
 ) -> Result<Option<Review>, Error> {
-    unless_restored(persist(|| client.check_rule(&subject.conditions, numbers, wanted)).await)
+    let check = RuleCheck { rule: subject.conditions.clone(), ids, marks_after };
+    unless_restored(persist(|| client.standings(&check, wanted)).await)
 }
 
 /// `None` if the cluster has been restored meanwhile, so that a gap is on its way.
@@ -106,21 +133,12 @@ struct Relay<'a, O> {
     outlet: &'a O,
     figures: &'a Figures,
     stored: Option<Conditions>,
-    /// Stands for what the feed watches.
-    digest: String,
-    /// Whether it has yet to send all who match. That is kept with its place, so that a restart needs no gap.
-    must_catch_up: bool,
+    note: Note,
     /// The superstep of the last event.
     told: Superstep,
+    /// Whether it has been down or held up since it last took an event.
+    was_away: Cell<bool>,
     entries: &'a mut BTreeMap<VertexId, Entry>,
-}
-
-/// What a feed watches, as far as only the cluster can say.
-struct Subject {
-    conditions: Conditions,
-    program: String,
-    threshold_column: Option<String>,
-    threshold: u64,
 }
 
 impl<O: Outlet> Relay<'_, O> {
@@ -129,46 +147,66 @@ impl<O: Outlet> Relay<'_, O> {
         let after = self.begin(after, is_first).await?;
         tracing::info!("sending the alerts after {after}");
         let mut alerts = self.client.resume_alerts(interest, after);
-        let (mut unsent, mut reviews, mut unreviewed) =
-            (None::<AlertEvent<Alert>>, VecDeque::<Review>::new(), Vec::new());
+        let (mut unsent, mut reviews, mut unreviewed) = (None::<CatchUp>, VecDeque::<Review>::new(), Vec::new());
         let (mut next_review, mut next_rule_check) = (Instant::now(), Instant::now() + RULE_CHECK_EVERY);
+        let (mut kept_at, mut gap_end) = (Instant::now(), 0);
         loop {
-            let event = match alerts.next().await {
-                Err(error) if error.is_temporary() => {
-                    tracing::warn!("waiting for the cluster: {error}");
-                    continue;
+            let asked = Instant::now();
+            let event = loop {
+                match alerts.next().await {
+                    Err(error) if error.is_temporary() => tracing::warn!("waiting for the cluster: {error}"),
+                    event => break event?,
                 }
-                event => event?,
             };
-            let (place, subject) = (alerts.place(), self.subject(&alerts));
+            let (place, subject) = (alerts.place(), Subject::new(&self.feed.watched, self.stored.as_ref(), &alerts));
             self.told = place.superstep;
+            if self.was_away.take() || asked.elapsed() >= ABSENCE {
+                reviews.clear();
+                self.entries.values_mut().for_each(|entry| entry.note_absence(self.note.time));
+            }
             if matches!(event, AlertEvent::Gap { .. }) {
-                (self.must_catch_up, unsent, reviews) = (true, None, VecDeque::new());
+                (unsent, reviews, gap_end) = (None, VecDeque::new(), 0);
                 self.client = self.client_of(place);
                 self.outlet.keep_place(None).await?;
             }
             let is_delayed = matches!(event, AlertEvent::Delayed { .. });
-            let awaited = unsent.iter().map(AlertEvent::superstep).chain(reviews.iter().map(|it| it.superstep)).max();
+            let awaited =
+                unsent.iter().map(|it| it.moment.superstep).chain(reviews.iter().map(|it| it.superstep)).max();
             let is_quiet = is_delayed || matches!(event, AlertEvent::Progress { .. });
             let covered = if is_quiet && awaited > Some(self.told) { self.last_covered().await? } else { 0 };
             // Among replicas a review may be of this very cutoff and yet bear a lower number than the place.
             self.close(&mut reviews, event.superstep().saturating_sub(1), place.cluster, &subject).await?;
-            if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep().max(covered)) {
-                self.catch_up(matches, place.cluster, &subject).await?;
-                self.must_catch_up = false;
+            if let Some((CatchUp { moment, .. }, after)) = unsent.as_ref().zip(self.note.behind_since)
+                && gap_end < moment.superstep
+                && self.escapes_catch_up(&event, *moment, &subject)
+            {
+                gap_end = moment.superstep;
+                self.tell_gap(after, gap_end, place.cluster).await?;
+            }
+            let due = unsent.take_if(|it| it.moment.superstep <= event.superstep().max(covered));
+            let has_news = due.is_some() || !self.is_about_others(&event);
+            if let Some(due) = due {
+                self.catch_up(due, &subject).await?;
+                self.note.behind_since = None;
             }
             self.tell(event, place.cluster, &subject).await?;
-            self.keep_place(place).await?;
-            if self.must_catch_up && unsent.is_none() {
-                let (client, condition) = (self.client_of(place), subject.conditions.opening());
-                unsent = unless_restored(all_matches(&client, self.wanted(), &condition, &subject.program).await)?;
+            // An `until` begins to hold for some number in most supersteps, and keeping the place takes time.
+            if has_news || kept_at.elapsed() >= REVIEW_PAUSE_MIN {
+                self.keep_place(place).await?;
+                kept_at = Instant::now();
+            }
+            let is_behind = self.note.behind_since.is_some();
+            if is_behind && unsent.is_none() {
+                let client = self.client_of(place);
+                unsent =
+                    unless_restored(all_matches(&client, place.cluster, self.wanted(), &subject.conditions).await)?;
             }
             self.close(&mut reviews, place.superstep.max(covered), place.cluster, &subject).await?;
             // A review would overtake the catch-up, which would then raise again what that had closed.
-            if reviews.is_empty() && !is_delayed && !self.must_catch_up && Instant::now() >= next_review {
+            if reviews.is_empty() && !is_delayed && !is_behind && Instant::now() >= next_review {
                 let began = Instant::now();
-                reviews = self.review(&mut unreviewed, &subject).await?;
-                next_review = began + REVIEW_PAUSE_MIN.max(REVIEW_PAUSE_FACTOR * began.elapsed());
+                reviews = self.review(&mut unreviewed, place.cluster, &subject).await?;
+                next_review = Instant::now() + pause_after_review(began.elapsed());
             }
             if Instant::now() >= next_rule_check {
                 if stored_rule(self.feed, &self.client).await? != self.stored {
@@ -194,8 +232,9 @@ impl<O: Outlet> Relay<'_, O> {
                 let (cluster, superstep) = (Some(present.value.cluster), present.superstep);
                 if !is_first {
                     tracing::warn!("the feed has no place for what it watches, so it begins with a gap");
-                    self.tell_gap(&AlertEvent::Gap { after: 0, superstep }, cluster).await?;
+                    self.tell_gap(0, superstep, cluster).await?;
                 }
+                self.note.behind_since = Some(superstep);
                 AlertPlace { cluster, superstep }
             }
         };
@@ -204,8 +243,7 @@ impl<O: Outlet> Relay<'_, O> {
     }
 
     async fn keep_place(&self, place: AlertPlace) -> Result<(), Error> {
-        let note = [self.digest.as_str(), if self.must_catch_up { BEHIND } else { "" }].concat();
-        self.outlet.keep_place(Some((place, &note))).await
+        self.outlet.keep_place(Some((place, &self.note.to_string()))).await
     }
 
     /// One that has seen nothing, and takes no answer from another cluster.
@@ -230,16 +268,20 @@ impl<O: Outlet> Relay<'_, O> {
         Ok(serving.filter(|it| Some(it.cutoff) <= told_cutoff).map(|it| it.superstep).max().unwrap_or(0))
     }
 
-    fn subject(&self, alerts: &Alerts<Alert>) -> Subject {
-        let (program, column) = (alerts.program().unwrap_or_default(), alerts.column());
-        let when = match &self.feed.watched {
-            Watched::Threshold(it) => format!("\"{program}_{}\" >= {}", column.unwrap_or_default(), it.threshold),
-            Watched::Changes { condition, .. } => condition.clone(),
-            Watched::Rule(_) => String::new(),
-        };
-        let conditions = self.stored.clone().unwrap_or(Conditions { when, until: None });
-        let threshold = if let Watched::Threshold(it) = &self.feed.watched { it.threshold } else { 0 };
-        Subject { conditions, program: program.into(), threshold_column: column.map(String::from), threshold }
+    /// Whether an event shows a number that may have matched without an alert, and has ceased to before a catch-up. Its
+    /// results of that time are gone, so only a gap can tell of it.
+    fn escapes_catch_up(&self, event: &AlertEvent<Alert>, catch_up: Moment, subject: &Subject) -> bool {
+        let AlertEvent::Alerts { superstep, cutoff, alerts, unscored, .. } = event else { return false };
+        let has_escaped = |alert| !subject.is_met(alert) && !self.entries.contains_key(&number_of(alert));
+        self.feed.watched.has_open_alerts()
+            && (*superstep <= catch_up.superstep || *cutoff <= catch_up.cutoff)
+            && alerts.iter().chain(unscored).any(has_escaped)
+    }
+
+    /// Whether an event only ends numbers that have no alert.
+    fn is_about_others(&self, event: &AlertEvent<Alert>) -> bool {
+        let AlertEvent::Alerts { alerts, unscored, ended, .. } = event else { return false };
+        alerts.is_empty() && unscored.is_empty() && !ended.iter().any(|it| self.entries.contains_key(&number_of(it)))
     }
 
     async fn tell(
@@ -251,52 +293,90 @@ impl<O: Outlet> Relay<'_, O> {
         match event {
             AlertEvent::Progress { .. } => {}
             AlertEvent::Delayed { health, .. } => tracing::warn!("alerts are delayed; {health}"),
-            AlertEvent::Gap { .. } => self.tell_gap(&event, cluster).await?,
-            AlertEvent::Alerts { superstep, cutoff, time, alerts, unscored } => {
+            AlertEvent::Gap { after, superstep } => {
+                // Whoever a catch-up would have found may cease to match within the gap that cuts it short.
+                let after = self.note.behind_since.replace(superstep).map_or(after, |since| since.min(after));
+                self.tell_gap(after, superstep, cluster).await?;
+            }
+            AlertEvent::Alerts { superstep, cutoff, time, alerts, unscored, ended } => {
                 let moment = Moment { cluster, superstep, cutoff, time };
                 if self.feed.watched.has_open_alerts() {
                     // Whichever way a settled number has crossed, it has ceased to match in between.
                     let crossed = BTreeSet::from_iter(alerts.iter().chain(&unscored).map(number_of));
                     self.forget_settled(crossed.into_iter()).await?;
-                    let (rises, others) = alerts.into_iter().partition(|alert| subject.is_rise(alert));
+                    let (rises, others): (_, Vec<_>) = alerts.into_iter().partition(|alert| subject.is_met(alert));
+                    let falls = others.iter().chain(&unscored).map(|alert| (alert, None));
+                    let ended = ended.iter().map(|alert| (alert, Some(Closing::Until)));
+                    self.note_falls(moment, ended.chain(falls), subject).await?;
                     self.open(moment, None, rises, subject).await?;
                     self.tell_capped(moment, others).await?;
                 } else {
                     self.send("alert", alerts.iter().map(|alert| (moment, alert))).await?;
                 }
                 self.send("unscored", unscored.iter().map(|alert| (moment, alert))).await?;
+                self.note.time = time;
             }
         }
         Ok(())
     }
 
-    async fn catch_up(
+    /// Takes in some numbers that open no alert, each with any reason that its crossing gives to close one.
+    async fn note_falls(
         &mut self,
-        mut matches: AlertEvent<Alert>,
-        cluster: Option<ClusterId>,
+        moment: Moment,
+        falls: impl Iterator<Item = (&Alert, Option<Closing>)>,
         subject: &Subject,
     ) -> Result<(), Error> {
-        if let AlertEvent::Alerts { superstep, cutoff, time, alerts, .. } = &mut matches
-            && self.feed.watched.has_open_alerts()
-        {
-            let doubtful = Vec::from_iter(alerts.extract_if(.., |alert| alert["matches"] == false));
-            let matching = BTreeSet::from_iter(alerts.iter().map(number_of));
-            let others = Vec::from_iter(self.entries.keys().copied().filter(|id| !matching.contains(id)));
-            self.forget_settled(others.into_iter()).await?;
-            for (alert, column) in alerts.iter_mut().zip(subject.threshold_column.iter().cycle()) {
-                alert.insert(format!("previous_{column}"), 0.into());
+        let mut changed = BTreeSet::new();
+        for (alert, why) in falls {
+            let id = number_of(alert);
+            let Some(entry) = self.entries.get_mut(&id).filter(|it| it.is_open_before(moment)) else { continue };
+            let why = entry.marks.are_refuted_by(alert).then_some(Closing::Mark).or(why);
+            if let Some(why) = why {
+                let verdict = Verdict { why, moment, matches: subject.is_met(alert), settles: false };
+                entry.close(verdict, alert, subject.threshold_column.as_deref());
             }
-            let moment = Moment { cluster, superstep: *superstep, cutoff: *cutoff, time: *time };
-            self.open(moment, Some(SystemTime::now()), std::mem::take(alerts), subject).await?;
-            return self.tell_capped(moment, doubtful).await;
+            changed.extend((entry.note_match(false, moment.cutoff) || why.is_some()).then_some(id));
         }
-        self.tell(matches, cluster, subject).await
+        self.keep_and_close(&Vec::from_iter(changed)).await
+    }
+
+    async fn catch_up(&mut self, catch_up: CatchUp, subject: &Subject) -> Result<(), Error> {
+        let CatchUp { moment, mut matches, capped } = catch_up;
+        if !self.feed.watched.has_open_alerts() {
+            return self.send("alert", matches.iter().chain(&capped).map(|alert| (moment, alert))).await;
+        }
+        let matching = BTreeSet::from_iter(matches.iter().map(number_of));
+        let others = Vec::from_iter(self.entries.keys().copied().filter(|id| !matching.contains(id)));
+        self.forget_settled(others.into_iter()).await?;
+        self.note_restore(moment, &matches, subject).await?;
+        matches.retain(|alert| !self.entries.contains_key(&number_of(alert)));
+        for (alert, column) in matches.iter_mut().zip(subject.threshold_column.iter().cycle()) {
+            alert.insert(format!("previous_{column}"), 0.into());
+        }
+        self.open(moment, Some(SystemTime::now()), matches, subject).await?;
+        self.tell_capped(moment, capped).await
+    }
+
+    /// Looks again at the marks of those matches whose alerts are another cluster's.
+    async fn note_restore(&mut self, moment: Moment, matches: &[Alert], subject: &Subject) -> Result<(), Error> {
+        let is_foreign = |entry: &Entry| entry.marks_known_at(moment.cluster).is_none();
+        let foreign = matches.iter().filter(|alert| self.entries.get(&number_of(alert)).is_some_and(is_foreign));
+        for alerts in Vec::from_iter(foreign.cloned()).chunks(CHECKED_IDS_MAX) {
+            let numbers = Vec::from_iter(alerts.iter().map(number_of));
+            for (id, (marks, _)) in numbers.iter().zip(self.marks(moment, alerts, subject).await?) {
+                if self.entries.get_mut(id).is_some_and(|entry| !entry.outlasts_restore(marks, moment)) {
+                    self.entries.remove(id);
+                }
+            }
+            self.keep(&numbers).await?;
+        }
+        Ok(())
     }
 
     /// Tells of those among some numbers that do not match whom a cap may hide, unless they have an open alert.
     async fn tell_capped(&self, moment: Moment, mut alerts: Vec<Alert>) -> Result<(), Error> {
-        let is_capped = |alert: &Alert| alert.get("complete") == Some(&Value::Bool(false));
-        alerts.retain(|alert| is_capped(alert) && !self.entries.contains_key(&number_of(alert)));
+        alerts.retain(|alert| noted(alert, "complete") == Some(false) && !self.entries.contains_key(&number_of(alert)));
         self.send("capped", alerts.iter().map(|alert| (moment, alert))).await
     }
 
@@ -307,8 +387,8 @@ impl<O: Outlet> Relay<'_, O> {
         self.keep(&settled).await
     }
 
-    /// Opens the alerts of those numbers that have none. A number crosses once at a cutoff, whichever feed sees that,
-    /// but any number of catch-ups may be of one cutoff.
+    /// Opens the alerts of those numbers that have none, or whose last a mark has closed meanwhile. A number crosses once
+    /// at a cutoff, whichever feed sees that, but any number of catch-ups may be of one cutoff.
     async fn open(
         &mut self,
         moment: Moment,
@@ -316,39 +396,72 @@ impl<O: Outlet> Relay<'_, O> {
         mut alerts: Vec<Alert>,
         subject: &Subject,
     ) -> Result<(), Error> {
-        let occasion = checksum(0, json(&(&self.digest, moment.cluster, moment.cutoff, caught_up_at)).as_bytes());
-        alerts.retain(|alert| !self.entries.contains_key(&number_of(alert)));
+        let occasion = checksum(0, json(&(&self.note.digest, moment.cluster, moment.cutoff, caught_up_at)).as_bytes());
+        alerts.retain(|alert| self.entries.get(&number_of(alert)).is_none_or(|entry| entry.is_open_before(moment)));
         let rule = self.feed.watched.name().unwrap_or("threshold");
         for alerts in alerts.chunks(CHECKED_IDS_MAX) {
-            let numbers = Vec::from_iter(alerts.iter().map(number_of));
-            for (alert, mark) in alerts.iter().zip(self.marks(alerts, subject).await?) {
-                self.entries.insert(number_of(alert), Entry::open(rule, occasion, moment, alert.clone(), mark));
+            let (marks, mut changed) = (self.marks(moment, alerts, subject).await?, Vec::new());
+            for (alert, &(_, was_marked)) in alerts.iter().zip(&marks) {
+                let Some(entry) = self.entries.get_mut(&number_of(alert)) else { continue };
+                if was_marked {
+                    // A flag raises a score, and is no cause for another alert.
+                    let settles = noted(alert, "flagged") == Some(true) && !entry.marks.flagged;
+                    let verdict = Verdict { why: Closing::Mark, moment, matches: true, settles };
+                    entry.close(verdict, alert, subject.threshold_column.as_deref());
+                }
+                changed.extend((entry.note_match(true, moment.cutoff) || was_marked).then_some(number_of(alert)));
             }
-            self.keep(&numbers).await?;
-            self.send_openings(&numbers).await?;
+            self.keep_and_close(&changed).await?;
+            let mut opened = Vec::new();
+            for (alert, (marks, _)) in alerts.iter().zip(marks) {
+                self.entries.entry(number_of(alert)).or_insert_with(|| {
+                    opened.push(number_of(alert));
+                    Entry::open(rule, occasion, moment, alert.clone(), marks)
+                });
+            }
+            self.keep(&opened).await?;
+            self.send_openings(&opened).await?;
         }
         Ok(())
     }
 
-    /// They must be known before an alert is sent, since its reader may mark the number at once.
-    async fn marks(&self, alerts: &[Alert], subject: &Subject) -> Result<Vec<Marks>, Error> {
-        if let Some(marks) = alerts.iter().map(Marks::in_alert).collect() {
+    /// Each number's marks at a moment, and whether they have changed since any alert that it has opened. They must be
+    /// known before an alert is sent, since its reader may mark the number at once.
+    async fn marks(&self, moment: Moment, alerts: &[Alert], subject: &Subject) -> Result<Vec<(Marks, bool)>, Error> {
+        let entry = |alert| self.entries.get(&number_of(alert));
+        let shown = |alert| Marks::in_alert(alert).map(|now| (now, entry(alert).is_some_and(|it| it.marks != now)));
+        if let Some(marks) = alerts.iter().map(shown).collect() {
             return Ok(marks);
         }
-        let (numbers, mut client, mut wanted) =
-            (Vec::from_iter(alerts.iter().map(number_of)), self.client.clone(), self.wanted());
+        let numbers = Vec::from_iter(alerts.iter().map(number_of));
+        let after = self.marks_known_at(&numbers, moment.cluster).map_or(moment.cutoff, |it| it.min(moment.cutoff));
+        let (mut client, mut wanted, mut after) = (self.client.clone(), self.wanted(), Some(after));
         loop {
-            if let Some(standings) = standings(&client, wanted, &numbers, subject).await? {
-                let later = alerts.iter().zip(&standings.value.numbers);
-                return Ok(later.map(|(alert, standing)| Marks::as_of(alert, standing)).collect());
+            if let Some(mut later) = standings(&client, wanted, (numbers.clone(), after), subject).await? {
+                let log = MarkLog::take_from(&mut later.value);
+                let marks = alerts.iter().zip(&later.value.numbers).map(|(alert, standing)| {
+                    let was_marked = |it: &Entry| it.marks.are_refuted_by(alert) || it.was_marked(&log, moment);
+                    (log.marks_at(moment.cutoff, alert, standing), entry(alert).is_some_and(was_marked))
+                });
+                return Ok(marks.collect());
             }
             // These alerts are the old cluster's, and after the gap they are reviewed like any others.
-            (client, wanted) = (client.anew(), Wanted::LATEST);
+            (client, wanted, after) = (client.anew(), Wanted::LATEST, None);
         }
     }
 
+    /// The earliest cutoff after which the marks of some numbers' alerts may have changed.
+    fn marks_known_at(&self, numbers: &[VertexId], cluster: Option<ClusterId>) -> Option<Position> {
+        numbers.iter().filter_map(|id| self.entries.get(id)?.marks_known_at(cluster)).min()
+    }
+
     /// Asks about the next of the open alerts, and once all have had their turn, begins again.
-    async fn review(&self, unreviewed: &mut Vec<VertexId>, subject: &Subject) -> Result<VecDeque<Review>, Error> {
+    async fn review(
+        &self,
+        unreviewed: &mut Vec<VertexId>,
+        cluster: Option<ClusterId>,
+        subject: &Subject,
+    ) -> Result<VecDeque<Review>, Error> {
         if unreviewed.is_empty() {
             unreviewed.extend(self.entries.iter().filter(|(_, entry)| entry.stage == Stage::Open).map(|(&id, _)| id));
             self.figures.open_alerts.set(unreviewed.len() as i64);
@@ -356,7 +469,8 @@ impl<O: Outlet> Relay<'_, O> {
         let (began, mut reviews) = (Instant::now(), VecDeque::new());
         while !unreviewed.is_empty() && began.elapsed() < REVIEW_TIME {
             let numbers = unreviewed.split_off(unreviewed.len().saturating_sub(CHECKED_IDS_MAX));
-            reviews.extend(standings(&self.client, self.wanted(), &numbers, subject).await?);
+            let marks_after = self.marks_known_at(&numbers, cluster);
+            reviews.extend(standings(&self.client, self.wanted(), (numbers, marks_after), subject).await?);
         }
         Ok(reviews)
     }
@@ -396,28 +510,29 @@ impl<O: Outlet> Relay<'_, O> {
         cluster: Option<ClusterId>,
         subject: &Subject,
     ) -> Result<(), Error> {
-        while let Some(Stamped { superstep, cutoff, value }) = reviews.pop_front_if(|it| it.superstep <= through) {
+        while let Some(Stamped { superstep, cutoff, mut value }) = reviews.pop_front_if(|it| it.superstep <= through) {
             let (moment, mut changed) = (Moment { cluster, superstep, cutoff, time: value.time }, Vec::new());
+            let log = MarkLog::take_from(&mut value);
             for standing in &value.numbers {
                 let id = number_of(&standing.subscriber);
-                let Some(entry) = self.entries.get_mut(&id) else { continue };
-                let is_in_doubt = entry.is_in_doubt(&value.undone);
-                let must_be_kept = entry.note_calls(standing, value.time, value.window_s)
-                    | entry.note_match(standing, cutoff)
-                    | is_in_doubt;
-                let is_withdrawn = is_in_doubt && !standing.matches;
-                let closing = entry.closing(standing, value.time).or(is_withdrawn.then_some(Closing::Undo));
+                let Some(entry) = self.entries.get_mut(&id).filter(|it| it.stage == Stage::Open) else { continue };
+                let (closing, must_be_kept) = entry.review(standing, (&value, &log), moment);
                 if let Some(why) = closing {
-                    let alert = entry.closing_alert(standing, why, subject.threshold_column.as_deref());
                     let settles = why == Closing::Mark && standing.matches && !standing.until;
-                    entry.stage = Stage::Closing { moment, alert, settles };
+                    let verdict = Verdict { why, moment, matches: standing.matches, settles };
+                    entry.close(verdict, &standing.subscriber, subject.threshold_column.as_deref());
                 }
                 changed.extend((must_be_kept || closing.is_some()).then_some(id));
             }
-            self.keep(&changed).await?;
-            self.send_closings(&changed).await?;
+            self.keep_and_close(&changed).await?;
+            self.note.time = value.time;
         }
         Ok(())
+    }
+
+    async fn keep_and_close(&mut self, numbers: &[VertexId]) -> Result<(), Error> {
+        self.keep(numbers).await?;
+        self.send_closings(numbers).await
     }
 
     /// Sends the closings of those of some numbers that have one.
@@ -450,13 +565,15 @@ impl<O: Outlet> Relay<'_, O> {
             let record = Crossing { r#type, superstep, cutoff, time, alert };
             Record { number: Some(number_of(alert)), text: self.text(record, cluster) }
         };
-        let records = Vec::from_iter(alerts.map(record));
+        let (records, began) = (Vec::from_iter(alerts.map(record)), Instant::now());
         self.outlet.send(&records).await?;
+        self.was_away.update(|was_away| was_away || began.elapsed() >= ABSENCE);
         self.figures.alerts.inc_by(records.len() as u64);
         Ok(())
     }
 
-    async fn tell_gap(&self, gap: &AlertEvent<Alert>, cluster: Option<ClusterId>) -> Result<(), Error> {
+    async fn tell_gap(&self, after: Superstep, superstep: Superstep, cluster: Option<ClusterId>) -> Result<(), Error> {
+        let gap = AlertEvent::<Alert>::Gap { after, superstep };
         self.outlet.send(&[Record { number: None, text: self.text(gap, cluster) }]).await?;
         self.figures.alert_gaps.inc();
         Ok(())
@@ -464,17 +581,6 @@ impl<O: Outlet> Relay<'_, O> {
 
     fn text(&self, record: impl Serialize, cluster: Option<ClusterId>) -> String {
         json(&OfCluster { record, rule: self.feed.watched.name(), cluster })
-    }
-}
-
-impl Subject {
-    /// Whether a crossing is of a number that has begun to match.
-    fn is_rise(&self, alert: &Alert) -> bool {
-        let Some(column) = &self.threshold_column else { return alert.get("matches") == Some(&Value::Bool(true)) };
-        let level = |field: &str| alert.get(field).and_then(|it| it.as_f64().or(it.as_bool().map(f64::from)));
-        // Only counts have caps, so only they can cross while they are below the threshold.
-        let is_below = alert.get(column).and_then(Value::as_u64).is_some_and(|count| count < self.threshold);
-        !is_below && level(column).zip(level(&format!("previous_{column}"))).is_some_and(|(now, before)| now > before)
     }
 }
 
@@ -498,4 +604,15 @@ struct OfCluster<'a, T> {
     #[serde(skip_serializing_if = "Option::is_none")]
     rule: Option<&'a str>,
     cluster: Option<ClusterId>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_review_puts_off_the_next_but_one_that_waits_out_an_outage_does_so_only_by_seconds() {
+        let pauses = [1, 400, 360_000].map(|took| pause_after_review(Duration::from_millis(took)).as_millis());
+        assert_eq!(pauses, [1_000, 3_600, 5_000]);
+    }
 }

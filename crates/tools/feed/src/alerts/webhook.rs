@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use reqwest::header::CONTENT_TYPE;
+use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
+use reqwest::header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER};
 use reqwest::{StatusCode, Url};
 use serde::{Deserialize, Serialize};
 use tidewater_client::AlertPlace;
@@ -22,6 +24,8 @@ use crate::{Error, Reminder, http};
 
 const POSTS_AT_ONCE: usize = 8;
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
+/// A webhook that asks for a longer wait is more likely to have a wrong clock.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(3_600);
 /// The file is written anew once it has twice the lines that it needs, and so many more.
 const SPARE_LINES: usize = 1024;
 
@@ -42,7 +46,9 @@ impl WebhookOutlet {
         let ([mut pause, pause_max], mut reminder) = (RETRY_PAUSES, Reminder::default());
         loop {
             let request = self.http.post(self.url.clone()).header(CONTENT_TYPE, "application/json");
-            let why = match request.body(record.text.clone()).send().await.map(|it| it.status()) {
+            let answer = request.body(record.text.clone()).send().await;
+            let asked = answer.as_ref().ok().and_then(|it| retry_after(it.headers(), Timestamp::now()));
+            let why = match answer.map(|it| it.status()) {
                 // A conflict is how many a system says that it has had this one before.
                 Ok(status) if status.is_success() || status == StatusCode::CONFLICT => return Ok(()),
                 Ok(status) if http::is_passing(status) => status.to_string(),
@@ -56,7 +62,7 @@ impl WebhookOutlet {
             if reminder.is_due() {
                 tracing::warn!("waiting for the webhook: {why}");
             }
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep(pause.max(asked.unwrap_or_default())).await;
             pause = pause_max.min(2 * pause);
         }
     }
@@ -87,6 +93,46 @@ impl Outlet for WebhookOutlet {
     }
 }
 
+/// How long an answer says to wait, in seconds or up to a date.
+fn retry_after(headers: &HeaderMap, now: Timestamp) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let up_to_date = || DateTimeParser::new().parse_timestamp(text).ok()?.duration_since(now).try_into().ok();
+    Some(RETRY_AFTER_MAX.min(text.parse().ok().map(Duration::from_secs).or_else(up_to_date)?))
+}
+
+/// Gives a feed that has no state the one among some others that is not in use, so that its open alerts still close.
+/// That is left empty, so a feed that comes back for it begins with a gap.
+pub(super) fn take_over(state: &Path, others: &[PathBuf]) -> Result<(), Error> {
+    let has_state = |path: &Path| fs::metadata(path).is_ok_and(|it| it.len() > 0);
+    if has_state(state) {
+        return Ok(());
+    }
+    let left = others.iter().filter(|path| has_state(path)).filter_map(|path| Some((path, lock(path).ok()?)));
+    match &Vec::from_iter(left)[..] {
+        [] => Ok(()),
+        [(path, _lock)] => {
+            tracing::info!("the feed takes over the open alerts of another threshold, in {}", path.display());
+            fs::rename(path, state).and_then(|()| private_file(path)).map(drop).map_err(|error| unusable(state, &error))
+        }
+        several => Err(Error::Stuck(format!(
+            "this webhook has had feeds of several other thresholds. Give --state with the file of the one that this \
+             replaces, or with a new file: {}",
+            Vec::from_iter(several.iter().map(|(path, _)| path.display().to_string())).join(", ")
+        ))),
+    }
+}
+
+/// The lock is on a file of its own, since the state's is replaced from time to time.
+fn lock(state: &Path) -> io::Result<File> {
+    let lock = File::create(state.with_added_extension("lock"))?;
+    lock.try_lock().map_err(|_| io::Error::other("another feed is using it"))?;
+    Ok(lock)
+}
+
+fn private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
 fn unusable(path: &Path, error: &io::Error) -> Error {
     Error::Stuck(format!("cannot keep the feed's state in {}: {error}", path.display()))
 }
@@ -100,7 +146,6 @@ enum Line {
 
 struct StateFile {
     path: PathBuf,
-    /// On a file of its own, since the state's is replaced from time to time.
     _lock: File,
     lines: usize,
     is_new: bool,
@@ -112,8 +157,7 @@ impl StateFile {
     fn open(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let lock = File::create(path.with_added_extension("lock"))?;
-        lock.try_lock().map_err(|_| io::Error::other("another feed is using it"))?;
+        let lock = lock(&path)?;
         let is_new = !path.try_exists()?;
         let text = if is_new { Vec::new() } else { fs::read(&path)? };
         let mut state = Self { path, _lock: lock, lines: 0, is_new, place: None, entries: BTreeMap::new() };
@@ -146,7 +190,7 @@ impl StateFile {
         let alerts = self.entries.iter().map(|(&id, entry)| Line::Alert(id, Some(Box::new(entry.clone()))));
         let lines = Vec::from_iter([Line::Place(self.place.clone())].into_iter().chain(alerts));
         let draft = self.path.with_added_extension("new");
-        write_synced(File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?, &lines)?;
+        write_synced(private_file(&draft)?, &lines)?;
         fs::rename(draft, &self.path)?;
         self.lines = lines.len();
         self.path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
@@ -180,6 +224,14 @@ mod tests {
         fs::write(&path, text + r#"{"place":["8","#).unwrap();
         let state = StateFile::open(&path).unwrap();
         assert_eq!((state.is_new, state.place), (false, place(7)));
+    }
+
+    #[test]
+    fn a_wait_is_read_as_seconds_or_as_a_date() {
+        let now = "2024-03-01T00:00:00Z".parse().unwrap();
+        let wait = |text: &str| retry_after(&HeaderMap::from_iter([(RETRY_AFTER, text.parse().unwrap())]), now);
+        let texts = ["12", "Fri, 01 Mar 2024 00:01:00 GMT", "999999", "Thu, 29 Feb 2024 00:00:00 GMT", "soon"];
+        assert_eq!(texts.map(|text| wait(text).map(|it| it.as_secs())), [Some(12), Some(60), Some(3_600), None, None]);
     }
 
     #[test]
