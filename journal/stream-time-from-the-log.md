@@ -34,7 +34,7 @@ A step of the window holds calls of both owners as one count, and nothing can pa
 | Make the record void if a later call has come first | Whether it is void would depend on files that a replay leaves out |
 | **The gateway asks the workers whether that step has calls, and refuses if so. The record never drops a step that may have a later call** | Chosen |
 
-The look and the record are two steps. If the cluster's first later call comes between them, the gateway looks again and answers 409. An old owner's late call that lands between them, in that very step, stays and is not reported. To close that, the log would need a record that watches the number before the look.
+The look and the record are two steps. If the cluster's first later call comes between them, the gateway looks again and answers 500. That was 409 until a tester pointed out that no 4xx may apply anything. The status is all that changed: the step's earlier calls still stay. An old owner's late call that lands between them, in that very step, stays and is not reported. To close that, the log would need a record that watches the number before the look.
 
 The look sees only the present graph. A tester let a misdated file end the step, sent the forget and undid the file, and the old owner's calls were back. So a time is also refused if its step had anybody's calls, and has left the window but not by the [settled time](replacing-a-file.md). That refuses some forgets in a replay of files that would have done no harm, for as long as those can be undone. `forgetting::a_forget_with_a_time_is_refused_while_an_undo_could_bring_back_calls_that_it_cannot_place` shows it.
 

@@ -190,6 +190,23 @@ async fn a_forget_with_a_time_is_refused_while_an_undo_could_bring_back_calls_th
 }
 
 #[tokio::test]
+async fn a_forget_that_races_a_later_call_gets_no_4xx_once_it_has_applied() {
+    let cluster = start(&OPTIONS).await;
+    for number in 1..=20 {
+        let (id, time) = (u64::from(number), NOW - 1_000 + 10 * number);
+        apply(&cluster, &format!("old-{id}"), &[insert(id, 90, 1, time - 3 * DAY), insert(id, 91, 1, time - 1)]).await;
+        let (later, forget) = (format!("live,{id},insert,80,81,1,{time}"), format!("crm,{id},forget,{id},,,{time}"));
+        let (_, answer) = tokio::join!(post_rows(&cluster, &later), post_rows(&cluster, &forget));
+        let left = pairs(&cluster).await.iter().filter(|pair| pair[0] == id).count();
+        match answer.status {
+            200 => assert_eq!(left, 0),
+            400..500 => assert_eq!(left, 2),
+            _ => assert!(answer.json()["detail"].to_string().contains("applied") || answer.status == 503),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_forget_is_dated_by_the_calls_before_it_in_the_log_though_no_superstep_has_shown_them() {
     let cluster = start(&OPTIONS).await;
     apply(&cluster, "first", &[insert(3, 4, 1, NOW - 6 * DAY)]).await;

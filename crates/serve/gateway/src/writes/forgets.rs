@@ -149,7 +149,8 @@ impl Forgets {
             let why = explain_unplaced(forget, window);
             let detail =
                 format!("the batch was applied at position {position}, but a later call came first, and so {why}");
-            Err(Refusal::new(StatusCode::CONFLICT, detail))
+            // A 4xx would say that nothing has applied. After a 503, clients would send it again and be told of no fault.
+            Err(Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, detail))
         })
     }
 
