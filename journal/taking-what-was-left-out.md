@@ -24,6 +24,7 @@ The cluster stores only sets of ids for a feed, so a condition is kept as seven 
 - **A stretch needs its first offset.** With only the ends, a frozen feed's late mark would have moved the boundary, and the successor would have taken its own calls again.
 - **The ids of a second look cannot belong to the condition.** Two feeds with different conditions may look at once, if one has lost its partition and does not know it. They now share ids, by how often the record has been looked at. The late one may cost the other some rows of one batch, but nothing counts twice.
 - **A record with a letter is left to its letter.** It may not have been readable when it was first met, and then the old condition left nothing out. So a feed now keeps the id open of a letter that it leaves out, if that has a caller or a callee. At first it had to be a whole call, and the test lost one that needed another `--src` too.
+- **Other columns are no correction.** A feed that was restarted for a new header would have read the old records in the new order. It takes none of them.
 - **No condition is not the widest condition.** A feed that is started once without the option would double a week of calls. It takes nothing back, and says so.
 
 ## Costs and limits

@@ -185,8 +185,11 @@ impl<'a> Follower<'a> {
                 deadline = Instant::now() + SETTLE_EVERY;
             }
             if let Some(partitions) = &mut resumed {
+                let stop = self.cut_at_other_header(&mut served);
                 if !self.apply(&served, &mut dead_letters, partitions).await? {
                     resumed = None;
+                } else if let Some(stop) = stop {
+                    return Err(stop);
                 } else if is_blocked {
                     self.set_unreadable_aside(&mut dead_letters, std::mem::take(partitions)).await?;
                     resumed = None;
@@ -356,6 +359,31 @@ impl<'a> Follower<'a> {
             self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
         }
         Ok(())
+    }
+
+    /// If a record is a header with other columns, keeps only those that were sent before it, and says why the feed must
+    /// stop after them.
+    fn cut_at_other_header(&self, served: &mut Vec<Served>) -> Option<Error> {
+        let sent = |record: &OwnedMessage| record.timestamp().to_millis();
+        let is_header =
+            |record: &&OwnedMessage| self.feed.mapping.decoder.changes_columns(record.payload().unwrap_or_default());
+        let header = served.iter().map(|it| &it.record).filter(is_header).min_by_key(|it| sent(it))?;
+        let (partition, offset, header_sent, mut ended) =
+            (header.partition(), header.offset(), sent(header), BTreeSet::new());
+        served.retain(|Served { record, .. }| {
+            if is_header(&record) || (record.partition() != partition && sent(record) >= header_sent) {
+                ended.insert(record.partition());
+            }
+            !ended.contains(&record.partition())
+        });
+        Some(Error::Stuck(format!(
+            "offset {offset} of partition {partition} of {} has a header with other columns than --csv, so the records \
+             after it would be misread. Start the feed with that header as --csv. Or if it says nothing of them, \
+             run:\n  tidewater sources close {} --below {}",
+            self.feed.topic,
+            self.ledger.read_mark(partition),
+            offset + 1
+        )))
     }
 
     /// Writes each record, or sets it aside. Returns false, having done neither, if they must be fetched again.

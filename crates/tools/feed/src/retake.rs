@@ -157,11 +157,17 @@ impl<'a> Retaker<'a> {
             return None;
         }
         let text = schemas.text(record.payload()?).ok()?;
-        let mut open = Some(self.earlier[&segment.first].rows(record, &text).left_out).filter(|it| !it.is_empty())?;
+        let first = &self.earlier[&segment.first];
+        let mut open = Some(first.rows(record, &text).left_out).filter(|it| !it.is_empty())?;
+        // A feed with other columns is for a producer that has changed, and would misread the earlier records.
+        let taken_by = |sieve: &Sieve| match sieve.selector.has_columns_of(&first.selector) {
+            true => sieve.rows(record, &text).selected,
+            false => BTreeSet::new(),
+        };
         for key in &segment.later {
-            open = &open - &self.earlier[key].rows(record, &text).selected;
+            open = &open - &taken_by(&self.earlier[key]);
         }
-        let wanted = &open & &self.own.rows(record, &text).selected;
+        let wanted = &open & &taken_by(&self.own);
         (!wanted.is_empty()).then_some((open, wanted))
     }
 }

@@ -44,7 +44,10 @@ impl<'a> Scrutiny<'a> {
             self.survey.borrow_mut().add(record);
             is_all_left_out &= record.calls.is_empty();
         }
-        if self.survey.borrow().lacks_a_past() && !places.is_empty() && !self.has_looked_back.replace(true) {
+        if self.survey.borrow().lacks_a_past()
+            && places.values().any(|&offset| offset > 0)
+            && !self.has_looked_back.replace(true)
+        {
             self.look_back(places).await?;
         }
         let selection_doubt = || self.survey.borrow().doubt_of_selection().filter(|_| is_all_left_out);
@@ -68,7 +71,7 @@ impl<'a> Scrutiny<'a> {
     async fn look_back(&self, places: &BTreeMap<i32, u64>) -> Result<(), Error> {
         let sampler = Sampler::new(self.kafka, self.topic, self.mapping).await?;
         let mut others = TopicSurvey::new(&self.mapping.decoder);
-        for (&partition, &offset) in places {
+        for (&partition, &offset) in places.iter().filter(|(_, offset)| **offset > 0) {
             sampler.glance_around(partition, offset, |record| others.add(&record.contents)).await?;
         }
         self.survey.borrow_mut().consult(&others);

@@ -203,9 +203,9 @@ impl NameWatch {
         !matches!(record.presences[self.index], Presence::Filled(_)) && record.members.iter().any(stands_in)
     }
 
-    /// Whether it has seen records of a call's field, and none with a value, so that it has nothing to hold them against.
+    /// Whether it has seen records, and none with a value for the field, so that it has nothing to hold them against.
     pub(crate) fn lacks_a_past(&self) -> bool {
-        self.of_call.is_some() && self.known.is_empty() && self.early.count + self.early.stand_ins > 0
+        self.known.is_empty() && self.early.count + self.early.stand_ins > 0
     }
 
     /// How many records are in doubt.

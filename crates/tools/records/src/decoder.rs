@@ -120,11 +120,15 @@ impl Decoder {
     /// If a line of CSV is a header, whether it has every field where this decoder looks for it.
     pub(crate) fn fits_header(&self, line: &[u8]) -> Option<bool> {
         let Encoding::Csv { separator: Some(separator), .. } = self.encoding else { return None };
+        self.fits_header_with(line, separator, false)
+    }
+
+    fn fits_header_with(&self, line: &[u8], separator: u8, has_own_times: bool) -> Option<bool> {
         let columns = names(line.strip_prefix(b"#").unwrap_or(line), separator).ok()?;
         let has = |name: &&String| columns.iter().any(|column| column.to_lowercase() == name.to_lowercase());
         let mut ends = [&self.mapping.src, &self.mapping.dst].into_iter().zip(self.indexes);
         let is_header = self.indexes[..2] != [None; 2] && ends.all(|(name, index)| index.is_none() || has(&name));
-        is_header.then(|| self.mapping.locate(&columns, false).is_ok_and(|indexes| indexes == self.indexes))
+        is_header.then(|| self.mapping.locate(&columns, has_own_times).is_ok_and(|indexes| indexes == self.indexes))
     }
 
     /// Whether a line, which may be a bad row, has a number as one of its ends and more than a date for its time.

@@ -108,7 +108,7 @@ fn quoted(rest: &[u8]) -> &[u8] {
 }
 
 /// Of a name such as `call_duration` or `servedIMEI`.
-fn words(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn words(name: &[u8]) -> impl Iterator<Item = &[u8]> {
     name.chunk_by(|one, next| {
         one.is_ascii_alphabetic()
             && next.is_ascii_alphabetic()

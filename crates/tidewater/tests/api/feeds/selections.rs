@@ -10,13 +10,15 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_finds_the_calls_in_a_topic_or_stops() {
     let kafka = Kafka::start();
-    in_parallel(0..7, async |scene| match scene {
+    in_parallel(0..9, async |scene| match scene {
         0 => avro_stops_a_feed_until_it_is_given_the_registry(&kafka).await,
         1 => what_a_condition_leaves_out_leaves_no_gap(&kafka).await,
         2 => letters_after_calls_stop_a_feed_only_if_no_call_follows(&kafka).await,
         3 => a_corrected_condition_takes_what_was_left_out(&kafka).await,
         4 => letters_and_a_corrected_condition_take_each_row_once(&kafka).await,
         5 => a_field_that_has_moved_is_never_dropped(&kafka).await,
+        6 => a_header_in_another_order_stops_a_feed(&kafka).await,
+        7 => a_restart_does_not_pass_a_renamed_weight(&kafka).await,
         _ => recovering_by_one_condition_leaves_the_other_rows_open(&kafka).await,
     });
 }
@@ -197,6 +199,38 @@ async fn a_field_that_has_moved_is_never_dropped(kafka: &Kafka) {
     assert_each_once(&cluster, 200).await;
     let answer = run(&cluster, &["query", "SELECT sum(seconds) FROM subscribers", "--json"]).unwrap();
     assert_eq!(answer.parse::<Value>().unwrap()["rows"][0][0], 200 * 60);
+}
+
+async fn a_header_in_another_order_stops_a_feed(kafka: &Kafka) {
+    kafka.create("headed", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |run, columns| {
+        kafka.feed(&cluster, &format!("calls --topic headed --group headed-{run} --csv {columns} --where src>0"))
+    };
+    kafka.send_to("headed", 0, ["src,dst", "1,0", "0,9", "2,0", "dst,src", "0,3", "0,4"].map(String::from)).await;
+    for run in 0..2 {
+        assert_stops(&mut feed(run, "src,dst"), "a header with other columns");
+        assert_each_once(&cluster, 2).await;
+    }
+    let mended = feed(2, "dst,src");
+    wait_for("the second look", || mended.output().contains("tried on all").then_some(()));
+    kafka.send_to("headed", 0, ["0,5".into()]).await;
+    eventually("the last call", async || edges(&cluster).await.iter().any(|edge| edge[0] == 5)).await;
+    assert_each_once(&cluster, 5).await;
+    assert!(edges(&cluster).await.iter().all(|edge| edge[1] == 0));
+}
+
+async fn a_restart_does_not_pass_a_renamed_weight(kafka: &Kafka) {
+    kafka.create("totals", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let total = |name: &'static str| move |src: u64| json!({"src": src, "dst": 0, name: 5}).to_string();
+    kafka.send_to("totals", 0, (1..=10).map(total("weight"))).await;
+    let first = kafka.feed(&cluster, "calls --topic totals --group totals-1");
+    await_calls(&cluster, 50).await;
+    drop(first);
+    kafka.send_to("totals", 0, (11..=200).map(total("calls"))).await;
+    assert_stops(&mut kafka.feed(&cluster, "calls --topic totals --group totals-2"), "may have been renamed");
+    assert_eq!(await_calls(&cluster, 50).await, 50);
 }
 
 async fn letters_after_calls_stop_a_feed_only_if_no_call_follows(kafka: &Kafka) {

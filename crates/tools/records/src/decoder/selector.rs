@@ -29,9 +29,13 @@ impl Decoder {
     /// The text of its [`Selector`], if it has a condition.
     pub fn selector(&self) -> Option<String> {
         let Selection { condition, array, .. } = &self.selection;
-        let columns = if let Encoding::Csv { columns, .. } = &self.encoding { Some(columns.clone()) } else { None };
+        let columns = self.columns().cloned();
         let zone = self.mapping.time_format.zone.as_ref().map(Zone::name);
         serde_json::to_string(&Stored(condition.as_ref()?.sql().into(), array.clone(), columns, zone)).ok()
+    }
+
+    fn columns(&self) -> Option<&Vec<String>> {
+        if let Encoding::Csv { columns, .. } = &self.encoding { Some(columns) } else { None }
     }
 }
 
@@ -49,6 +53,11 @@ impl Selector {
         };
         let decoder = array.into_iter().fold(decoder, Decoder::for_each_in);
         decoder.only_where(sql.parse()?).map(Self).map_err(|error| error.to_string())
+    }
+
+    /// Whether both take records for JSON, or for CSV with the same columns.
+    pub fn has_columns_of(&self, other: &Self) -> bool {
+        self.0.columns() == other.0.columns()
     }
 
     /// The rows of a record, numbered as for [`Decoder::contents_among`].

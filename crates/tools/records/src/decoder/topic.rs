@@ -1,16 +1,20 @@
 //! The calls in one record of a topic. Each is read by the rules for a row of a file, but a record also has a timestamp,
 //! and may hold several rows.
 
+use std::sync::LazyLock;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
+use regex::bytes::Regex;
 use serde_json::value::RawValue;
 use tidewater_model::{Edge, Fields, Time};
 
 use super::{Decoder, Encoding, json_values, without_line_end};
+use crate::absent::is_among;
 use crate::json::{Object, is_vacant};
 use crate::mapping::{FIELDS, TIME, Value};
-use crate::members::{Member, Presence, members_of, value_hash};
+use crate::members::{Member, Presence, members_of, value_hash, words};
 use crate::survey::Signs;
-use crate::{FieldMapping, Flaw, PLAUSIBLE_TIME_MIN, TimeFormat, Zone, csv, marked};
+use crate::{FieldMapping, Flaw, PLAUSIBLE_TIME_MIN, csv, marked};
 
 /// The most rows that one record may hold.
 pub const RECORD_ROWS_MAX: usize = 1 << 20;
@@ -18,10 +22,18 @@ const UNREAD_TIME: &str = "read, though it looks like the call's time (name that
 /// A number is taken for a time if it is within so many seconds before the record's timestamp, or a day after it.
 const DELAY_MAX: i128 = 366 * DAY as i128;
 const DAY: Time = 86_400;
+const OTHER_ORDER: Flaw = Flaw::Unreadable("in the order of --csv: it is a header with other columns, or is below one");
 const NAME_CHARACTERS_MAX: usize = 64;
 const FIRST_FIELD: usize = FIELDS - FieldMapping::COUNT;
 const KIND: usize = FIRST_FIELD + 1;
 const IMEI: usize = FIRST_FIELD + 3;
+
+/// A date in any order, and then a time of day.
+static WRITTEN_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let date = r"(\d{1,4}[-/. ](\d\d?|[A-Za-z]{3,9})[-/. ]\d{1,4}|[A-Za-z]{3,9} \d\d?,? \d{4})";
+    let pattern = format!(r"(?-u)^(([A-Za-z]{{3}},? )?{date}[Tt ,:]+\d\d?[:.]\d\d|(19|20)\d{{6}}[T ]\d\d:?\d\d)");
+    Regex::new(&pattern).expect("it is a valid pattern")
+});
 
 /// The timestamp that came with a record. It dates a call that has no time of its own.
 #[derive(Clone, Copy, Debug)]
@@ -117,6 +129,22 @@ impl Decoder {
         has_party
     }
 
+    /// Whether the last header in a record of CSV has other columns, so that the records after it would be misread.
+    pub fn changes_columns(&self, record: &[u8]) -> bool {
+        let record = record.strip_prefix("\u{feff}".as_bytes()).unwrap_or(record);
+        matches!(self.encoding, Encoding::Csv { .. })
+            && record.rsplit(|&byte| byte == b'\n').find_map(|line| self.is_fitting_header(line)) == Some(false)
+    }
+
+    /// `None` unless the row is a header of CSV. Nearly none is, so the caller's column is looked for first.
+    fn is_fitting_header(&self, row: &[u8]) -> Option<bool> {
+        let name = self.mapping.src.as_bytes();
+        let may_be_one = matches!(self.encoding, Encoding::Csv { .. })
+            && row.windows(name.len().max(1)).any(|part| part.eq_ignore_ascii_case(name));
+        may_be_one
+            .then(|| self.fits_header_with(without_line_end(row), csv::separator_of(without_line_end(row)), true))?
+    }
+
     fn contents_where(
         &self,
         record: &[u8],
@@ -124,7 +152,12 @@ impl Decoder {
         is_wanted: impl Fn(Option<u32>, &[u8]) -> Result<bool, Flaw>,
     ) -> Contents {
         let mut contents = Contents { sent: timestamp.milliseconds.unwrap_or(0).max(0), ..Contents::default() };
+        let mut is_in_order = true;
         contents.flaw = self.visit_rows(record, |number, row| {
+            is_in_order = self.is_fitting_header(row).unwrap_or(is_in_order);
+            if !is_in_order {
+                return Err(OTHER_ORDER);
+            }
             if is_wanted(number, row)? {
                 return self.add_row(&mut contents, number, row, timestamp);
             }
@@ -146,6 +179,10 @@ impl Decoder {
         };
         let flaw = match &self.selection.array {
             Some(_) => Flaw::Unreadable("a JSON object"),
+            // Spaces as the separator would pass over the ends of lines, and make one row of several.
+            None if matches!(self.encoding, Encoding::Csv { .. }) && has_several_lines(record) => {
+                Flaw::Unreadable("one line of CSV")
+            }
             None => match visit(None, record).err()? {
                 flaw if may_be_several(&flaw) => flaw,
                 flaw => return Some(flaw),
@@ -309,6 +346,13 @@ fn is_number_in_base64(text: &str) -> bool {
     text.ends_with('=') && BASE64_STANDARD.decode(text).is_ok_and(is_number)
 }
 
+/// A line's end within quotation marks does not count, unless they are never closed.
+fn has_several_lines(record: &[u8]) -> bool {
+    let parts = || record.trim_ascii().split(|&byte| byte == b'"');
+    record.trim_ascii().contains(&b'\n')
+        && (parts().count() % 2 == 0 || parts().step_by(2).any(|it| it.contains(&b'\n')))
+}
+
 /// Whether a record that has this flaw as one row may be several.
 fn may_be_several(flaw: &Flaw) -> bool {
     matches!(flaw, Flaw::Unreadable(_) | Flaw::Quotes(_) | Flaw::Columns { .. })
@@ -333,21 +377,29 @@ fn looks_like_a_time(name: &str, text: &[u8], sent: Time) -> bool {
     if !(6..=30).contains(&text.iter().filter(|byte| byte.is_ascii_digit()).count()) {
         return false;
     }
-    let name = name.to_lowercase();
-    let last_word = name.rsplit(['.', '_', '-']).next().unwrap_or_default();
-    if ["time", "date", "stamp", "epoch"].iter().any(|word| name.contains(word))
-        || ["ts", "at", "when", "start", "started", "begin", "began"].contains(&last_word)
+    let is_for_a_time = |word: &[u8]| {
+        is_among(word, &["ts", "dt", "at", "when", "start", "started", "begin", "began", "created", "seizure"])
+    };
+    let last_word = words(name.as_bytes()).filter(|word| word[0].is_ascii_alphabetic()).last();
+    if ["time", "date", "stamp", "epoch"].iter().any(|word| name.to_lowercase().contains(word))
+        || last_word.is_some_and(is_for_a_time)
     {
         return true;
     }
     let whole = text.split(|&byte| byte == b'.').next().and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
     match whole.filter(|_| text.iter().filter(|byte| !byte.is_ascii_digit()).count() <= 1) {
-        Some::<i128>(count) => [1, 1_000, 1_000_000, 1_000_000_000]
-            .iter()
-            .any(|per_second| (-i128::from(DAY)..DELAY_MAX).contains(&(i128::from(sent) - count / per_second))),
-        None => {
-            let in_utc = TimeFormat { zone: Zone::at_offset("+00:00").ok(), ..TimeFormat::default() };
-            text.contains(&b':') && in_utc.parse(text).is_ok()
+        Some::<i128>(count) => {
+            let is_recent = |seconds: i128| (-i128::from(DAY)..DELAY_MAX).contains(&(i128::from(sent) - seconds));
+            [1, 1_000, 1_000_000, 1_000_000_000].iter().any(|per_second| is_recent(count / per_second))
+                || packed_time(count).is_some_and(is_recent)
         }
+        None => WRITTEN_TIME.is_match(text),
     }
+}
+
+/// The seconds since 1970 of digits like `20260514081520`, which may go on with milliseconds.
+fn packed_time(count: i128) -> Option<i128> {
+    let digits = count.to_string();
+    let digits = digits.get(..14).filter(|_| matches!(digits.len(), 14 | 17))?;
+    Some(chrono::NaiveDateTime::parse_from_str(digits, "%Y%m%d%H%M%S").ok()?.and_utc().timestamp().into())
 }

@@ -42,6 +42,12 @@ fn a_timestamp_never_stands_in_unasked_for_a_time_that_a_record_has() {
         (&objects, call(json!({"opened": "2026-05-14 06:15:20"})), "opened"),
         (&objects, call(json!({"startTime": "14/05/26 06:15"})), "startTime"),
         (&objects, call(json!({"created_at": 20_260_514_061_520_u64})), "created_at"),
+        (&objects, call(json!({"callStart": "260514061520"})), "callStart"),
+        (&objects, call(json!({"t": "20260414061520"})), "t"),
+        (&objects, call(json!({"t": "14/04/2026 06:15:20"})), "t"),
+        (&objects, call(json!({"t": "14-APR-26 06.15.20"})), "t"),
+        (&objects, call(json!({"t": "Tue, 14 Apr 2026 06:15:20 GMT"})), "t"),
+        (&objects, call(json!({"t": "20260414T061520Z"})), "t"),
         (&objects, call(json!({"time": null})), "time"),
         (&lines, format!("1;2;{began}"), "other"),
     ] {
@@ -51,6 +57,51 @@ fn a_timestamp_never_stands_in_unasked_for_a_time_that_a_record_has() {
     let others =
         json!({"ring_time": 12, "imsi": 234_150_999_999_999_u64, "via": "10.20.30.40:5060", "b": 2_125_550_100});
     assert_eq!(time_of(objects.contents(call(others).as_bytes(), STAMP)), Ok(SENT));
+}
+
+#[test]
+fn lines_are_read_the_same_in_one_record_as_in_several() {
+    let time_format = crate::TimeFormat { zone: crate::Zone::at_offset("+00:00").ok(), ..Default::default() };
+    let decoder = |columns: &[&str]| {
+        Decoder::new(
+            Mapping { time_format: time_format.clone(), ..Mapping::default() },
+            Encoding::csv(columns.to_vec()),
+        )
+        .unwrap()
+    };
+    let selective = decoder(&["type", "src", "dst", "time"]).only_where("type = 'MOC'".parse().unwrap()).unwrap();
+    for (decoder, skipped) in [(selective, 0), (decoder(&["src", "dst", "time"]), 1)] {
+        for (separator, time) in [(",", "2026-05-14 06:15:20"), ("\t", "2026-05-14T06:15:20"), (" ", "1778739320")] {
+            let line = |src: usize| [["MTC", "MOC"][src % 2], &src.to_string(), "9", time][skipped..].join(separator);
+            let callers = |record: String| {
+                let contents = decoder.contents(record.as_bytes(), STAMP);
+                assert_eq!(contents.flaw, None, "{record}");
+                Vec::from_iter(contents.calls.iter().map(|call| call.edge.src))
+            };
+            for lines in [1..3, 2..4, 1..4, 2..6] {
+                let apart = Vec::from_iter(lines.clone().map(line).flat_map(callers));
+                assert_eq!(callers(Vec::from_iter(lines.map(line)).join("\n")), apart);
+            }
+        }
+    }
+    assert_eq!(decoder(&["src", "dst", "note"]).contents(b"1,2,\"two\nlines\"", STAMP).calls[0].row, None);
+}
+
+#[test]
+fn no_row_is_read_below_a_header_with_other_columns() {
+    let decoder = Decoder::new(Mapping::default(), Encoding::csv(["src", "dst", "type"])).unwrap();
+    let decoder = decoder.only_where("type = 'A'".parse().unwrap()).unwrap();
+    for (record, callers, changes_columns) in [
+        ("DST;SRC;type\r\n", &[][..], true),
+        ("src,dst,type", &[], false),
+        ("1,2,A\ndst,src,type\n4,3,A", &[1], true),
+        ("dst,src,type\n2,1,A\nsrc,dst,type\n3,4,A", &[3], false),
+    ] {
+        let contents = decoder.contents(record.as_bytes(), STAMP);
+        assert_eq!(Vec::from_iter(contents.calls.iter().map(|call| call.edge.src)), callers, "{record}");
+        assert_eq!(decoder.changes_columns(record.as_bytes()), changes_columns, "{record}");
+        assert_eq!(contents.flaw.is_some(), record != "src,dst,type", "{record}");
+    }
 }
 
 #[test]
