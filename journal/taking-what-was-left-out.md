@@ -27,6 +27,9 @@ The cluster stores only sets of ids for a feed, so a condition is kept as seven 
 - **Other columns are no correction.** A feed that was restarted for a new header would have read the old records in the new order. It takes none of them.
 - **No condition is not the widest condition.** A feed that is started once without the option would double a week of calls. It takes nothing back, and says so.
 
+A tester then broke two more things. A schema that the registry lacked during the second look made its records count as taken, so that look now waits, beside the live calls. And letters in an earlier `--dead-letters` were not seen, so that name is kept with the condition.
+Two losses are left. A frozen feed's write that lands after its successor has begun, under another condition, uses up ids in the successor's stretch. And a condition that changes together with `--each` takes nothing, since the rows have other numbers.
+
 ## Costs and limits
 
 A feed with a condition has three more sources for each partition, and one more closing in each batch. Each change of the condition reads the topic again once, between the live batches.

@@ -5,7 +5,7 @@
 **Cause.** The reader asked whether a record had a member, and a record with a schema has them all. So a null hid the second name, and vouched for the first. A field within a null message was missing, as if it had been renamed. Protobuf's defaults could not be told from values.
 
 **Fix.** A null, an empty text and a default that was not sent are no value. The first name that has one is read, and a caller that has none makes a dead letter.
-A record without the field is odd if it fills a member that may have taken its place: one of a schema that has not been seen with the field, or one that came later and has only been null or equal to it. A restarted feed looks at the records before its place, since it would otherwise have nothing to compare.
+A record without the field is odd if it fills a member that may have taken its place: one that a new version of the schema has added, or a later one that is named like the field. At first any later member and any other schema counted, and a tester's burst of `busy` calls and a first text message each stopped a sound feed. A restarted feed looks at the records before its place, since it would otherwise have nothing to compare.
 
 Shapes alone cannot tell `secs: null, length: 60` from `secs: null, cause: 19`, and nor can values. So names decide where a schema has had both members from the start. A record whose member is named like the field becomes a dead letter even among ordinary ones, which were applied without the field before.
 

@@ -144,7 +144,7 @@ impl<'a> Follower<'a> {
         let consumer = Arc::clone(&self.consumer);
         let mut arrivals = consumer.stream();
         let (mut resumed, mut retaker) = (Some(Partitions::new()), None::<Retaker<'_>>);
-        let (mut deadline, mut next_look) = (Instant::now(), Instant::now());
+        let [mut deadline, mut next_look, mut next_retake] = [Instant::now(); 3];
         let keep = |record: BorrowedMessage<'_>| Served {
             record: record.detach(),
             broker: server_of(&record),
@@ -152,7 +152,7 @@ impl<'a> Follower<'a> {
         };
         loop {
             let (mut served, mut is_blocked) = (Vec::new(), false);
-            let retake = resumed.as_ref().and_then(retaking::next_segment);
+            let retake = resumed.as_ref().and_then(retaking::next_segment).filter(|_| Instant::now() >= next_retake);
             tokio::select! {
                 mut arrived = next_arrivals(&mut arrivals, |arrival| arrival.map(keep)) => {
                     let lost = arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count();
@@ -195,8 +195,10 @@ impl<'a> Follower<'a> {
                     resumed = None;
                 } else {
                     self.note_progress(&served, partitions)?;
-                    if let Some(next) = retake {
-                        self.retake(&mut retaker, next, &mut dead_letters, partitions).await?;
+                    if let Some(next) = retake
+                        && !self.retake(&mut retaker, next, &mut dead_letters, partitions).await?
+                    {
+                        next_retake = deadline;
                     }
                 }
             }

@@ -18,7 +18,7 @@ use crate::ledger::Ledger;
 use crate::probe::Probe;
 use crate::schemas::Schemas;
 use crate::topic::TopicId;
-use crate::{CallFeed, Error};
+use crate::{CallFeed, Error, Kafka};
 
 /// A record's partition, offset and timestamp, and the checksum of its payload.
 type Likeness = (i32, u64, Option<i64>, u64);
@@ -54,7 +54,7 @@ impl<'a> RecordIds<'a> {
                     ids.letters.insert((*partition, *offset, *timestamp_ms, checksum_of(letter)), source.clone());
                 }
             };
-            for_each_letter(feed, note).await?;
+            for_each_letter(&feed.kafka, &feed.dead_letters, note).await?;
         }
         Ok(ids)
     }
@@ -87,7 +87,7 @@ pub(crate) async fn ensure_used_by_letters(
     let note = |origin: Origin, _: &OwnedMessage| {
         has_letter |= origin.partition == partition && *origin.offsets().end() >= below - 1;
     };
-    for_each_letter(feed, note).await?;
+    for_each_letter(&feed.kafka, &feed.dead_letters, note).await?;
     if has_letter {
         return Ok(());
     }
@@ -105,11 +105,12 @@ fn checksum_of(record: &OwnedMessage) -> u64 {
 }
 
 pub(crate) async fn for_each_letter(
-    feed: &CallFeed,
+    kafka: &Kafka,
+    topic: &str,
     mut visit: impl FnMut(Origin, &OwnedMessage),
 ) -> Result<(), Error> {
-    let probe = Probe::new(&feed.kafka, &feed.dead_letters)?;
-    for partition in (0..).take(feed.kafka.existing_partitions(&feed.dead_letters).await?) {
+    let probe = Probe::new(kafka, topic)?;
+    for partition in (0..).take(kafka.existing_partitions(topic).await?) {
         let mut found = probe.at(partition, Offset::Beginning).await?;
         while let Some(letter) = probe.readable(partition, found).await? {
             probe.take_origin().into_iter().for_each(|origin| visit(origin, &letter));

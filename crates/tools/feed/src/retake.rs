@@ -20,7 +20,7 @@ use crate::record_ids::for_each_letter;
 use crate::schemas::Schemas;
 use crate::stretches::{Key, Register, Segment, ids_of, look_of};
 use crate::topic::{Topic, TopicId};
-use crate::{CallFeed, Error};
+use crate::{CallFeed, Error, Reminder};
 
 /// Records may be large, and those with calls are held until they are written.
 const BATCH_BYTES_MAX: usize = 16 << 20;
@@ -29,16 +29,21 @@ const BATCH_BYTES_MAX: usize = 16 << 20;
 pub(crate) struct Retaker<'a> {
     feed: &'a CallFeed,
     pub probe: Probe,
+    topic: TopicId,
     own: Sieve,
     earlier: BTreeMap<Key, Sieve>,
     /// The partition and offset of each record that has a letter, and the [look](look_of) that set it aside, if any did.
     letters: BTreeMap<(i32, u64), Option<usize>>,
+    /// The topics in which those have been looked for.
+    searched: BTreeSet<String>,
+    reminder: Reminder,
 }
 
 /// A condition as it was tried.
 struct Sieve {
     selector: Selector,
     has_registry: bool,
+    dead_letters: String,
 }
 
 /// The next records of a segment.
@@ -53,8 +58,9 @@ pub(crate) struct Retaken {
 
 impl Sieve {
     fn parse(text: &str) -> Result<Self, String> {
+        let (dead_letters, text) = text.split_once(' ').ok_or("it names no topic of letters")?;
         let (selector, has_registry) = text.strip_prefix('+').map_or((text, false), |rest| (rest, true));
-        Ok(Self { selector: Selector::parse(selector)?, has_registry })
+        Ok(Self { selector: Selector::parse(selector)?, has_registry, dead_letters: dead_letters.into() })
     }
 
     /// `text` is the record as the schemas give it.
@@ -63,17 +69,34 @@ impl Sieve {
     }
 }
 
-/// All that decides which rows a feed leaves out, if it has a condition.
-pub(crate) fn condition_of(CallFeed { mapping, .. }: &CallFeed) -> Option<String> {
-    Some(format!("{}{}", if mapping.registry.is_some() { "+" } else { "" }, mapping.decoder.selector()?))
+/// All that decides which rows a feed leaves out, and where its letters are, if it has a condition.
+pub(crate) fn condition_of(CallFeed { mapping, dead_letters, .. }: &CallFeed) -> Option<String> {
+    Some(format!("{dead_letters} {}{}", if mapping.registry.is_some() { "+" } else { "" }, mapping.decoder.selector()?))
 }
 
 impl<'a> Retaker<'a> {
-    /// It knows the letters that there are by now, so it must be made after the feed has got its partitions.
-    pub async fn new(feed: &'a CallFeed, ledger: &Ledger<'_>, topic: TopicId) -> Result<Self, Error> {
-        let mut origins = Vec::new();
-        for_each_letter(feed, |origin, _| origins.extend(Some(origin).filter(|it| it.topic_id == topic))).await?;
-        let (mut letters, mut kin) = (BTreeMap::new(), BTreeMap::new());
+    /// It looks for letters only once, so it must be made after the feed has got its partitions.
+    pub fn new(feed: &'a CallFeed, topic: TopicId) -> Result<Self, Error> {
+        Ok(Self {
+            feed,
+            probe: Probe::new(&feed.kafka, &feed.topic)?,
+            topic,
+            own: Sieve::parse(&condition_of(feed).unwrap_or_default()).map_err(Error::Setup)?,
+            earlier: BTreeMap::new(),
+            letters: BTreeMap::new(),
+            searched: BTreeSet::new(),
+            reminder: Reminder::default(),
+        })
+    }
+
+    async fn find_letters(&mut self, ledger: &Ledger<'_>, dead_letters: String) -> Result<(), Error> {
+        let (feed, topic, letters) = (self.feed, self.topic, &mut self.letters);
+        if !self.searched.insert(dead_letters.clone()) || feed.kafka.partitions(&dead_letters).await?.is_none() {
+            return Ok(());
+        }
+        let (mut origins, mut kin) = (Vec::new(), BTreeMap::new());
+        let note = |origin: Origin, _: &OwnedMessage| origins.extend(Some(origin).filter(|it| it.topic_id == topic));
+        for_each_letter(&feed.kafka, &dead_letters, note).await?;
         for origin @ Origin { name, cluster, partition, id_source, .. } in &origins {
             let Some(cluster) = cluster.filter(|_| *name == feed.source) else { continue };
             if let btree_map::Entry::Vacant(place) = kin.entry(cluster) {
@@ -85,11 +108,10 @@ impl<'a> Retaker<'a> {
                 *first = look.min(*first);
             }
         }
-        let own = Sieve::parse(&condition_of(feed).unwrap_or_default()).map_err(Error::Setup)?;
-        Ok(Self { feed, probe: Probe::new(&feed.kafka, &feed.topic)?, own, earlier: BTreeMap::new(), letters })
+        Ok(())
     }
 
-    /// Reads a batch from a segment's start. Its offsets are empty if Kafka cannot serve them yet.
+    /// Reads a batch from a segment's start. Its offsets are empty if they cannot be read yet.
     pub async fn read(
         &mut self,
         ledger: &Ledger<'_>,
@@ -103,6 +125,7 @@ impl<'a> Retaker<'a> {
                 let unread = |why| Error::Stuck(format!("an earlier --where of this source cannot be read: {why}"));
                 place.insert(text.and_then(|text| Sieve::parse(&text)).map_err(unread)?);
             }
+            self.find_letters(ledger, self.earlier[&key].dead_letters.clone()).await?;
         }
         let (Range { start, end }, source) = (segment.offsets.clone(), ids_of(ledger, partition, segment)?);
         let mut batch = Retaken { source, offsets: start..start, records: Vec::new(), entries: Vec::new() };
@@ -124,6 +147,17 @@ impl<'a> Retaker<'a> {
                 break;
             }
             let schemas = self.feed.mapping.schemas_of(&self.feed.topic, [&record].into_iter()).await?;
+            // It has no letter, so its schema was there when it was first read.
+            if schemas.lack_that_of(record.payload().unwrap_or_default())
+                && !self.letters.contains_key(&(partition, offset))
+            {
+                if self.reminder.is_due() {
+                    tracing::warn!(
+                        "what was left out from offset {offset} of partition {partition} on waits for the registry to have its schema"
+                    );
+                }
+                break;
+            }
             if let Some((open, wanted)) = self.rows_of(&record, &schemas, segment) {
                 if updates > 0 && (updates + wanted.len() > BATCH_UPDATES_MAX || bytes > BATCH_BYTES_MAX) {
                     break;

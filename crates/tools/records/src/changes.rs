@@ -9,9 +9,9 @@ use std::collections::BinaryHeap;
 
 use tidewater_model::hash::{Map, checksum};
 
-use crate::Contents;
 use crate::members::{Member, Presence};
 use crate::survey::HOURS_LONG;
+use crate::{Contents, FieldMapping};
 
 /// Most calls last for fewer seconds than this, and for more milliseconds.
 pub(crate) const LONG_DURATION: u16 = 1_000;
@@ -115,6 +115,8 @@ pub(crate) struct NameWatch {
     known: Map<u64, Known>,
     /// The sum of the last such record's.
     last_shape: u64,
+    /// How many members that has.
+    width: usize,
     streak: Streak,
     /// How many records in a row have rightly lacked the field. If it is seldom filled, a streak says little.
     lull: usize,
@@ -138,6 +140,8 @@ struct Early {
     /// The names of the members that all of them fill, and the last one's schema.
     common: Vec<u64>,
     schema: Option<u32>,
+    /// Whether any has the field's name, though with no value.
+    has_member: bool,
     /// How many [seem to have it](NameWatch::has_stand_in) under another name.
     stand_ins: u64,
 }
@@ -165,12 +169,14 @@ impl NameWatch {
             if std::mem::replace(&mut self.last_shape, shape) != shape {
                 members.for_each(|(name, is_other)| self.learn(name, Known { is_late: !is_first, is_other }));
             }
+            self.width = record.members.len();
             self.was_renamed |= is_first && self.had_other_name();
             self.streak.add_ordinary(record.sent);
             self.streak.longest = self.streak.longest.max(std::mem::take(&mut self.lull));
         } else if self.known.is_empty() {
             self.early.stand_ins += u64::from(self.has_stand_in(record));
             if may_be_other_shape {
+                self.early.has_member |= presence != Presence::Absent;
                 let Early { count, common, schema, .. } = &mut self.early;
                 let names = filled.map(|it| it.name);
                 match *count {
@@ -181,10 +187,12 @@ impl NameWatch {
                 (*count, *schema) = (*count + 1, record.schema);
             }
         } else {
-            let is_new_shape = may_be_other_shape && !self.knows(record.schema);
+            let is_new_shape = may_be_other_shape
+                && !self.knows(record.schema)
+                && (presence == Presence::Absent || self.is_extended_by(record));
             let may_replace = |member: &Member| match self.known.get(&member.name) {
                 None => is_new_shape,
-                Some(known) => known.is_late && member.is_telling && (!known.is_other || self.is_like(member)),
+                Some(known) => known.is_late && member.is_telling && self.is_like(member),
             };
             if self.has_stand_in(record) || filled.into_iter().any(may_replace) {
                 self.streak.add_odd(record.sent);
@@ -243,6 +251,14 @@ impl NameWatch {
         }
     }
 
+    /// Whether a record's schema may be the next version of one with the field, and not that of another kind of record.
+    /// A kind and an answer are left at their defaults by most calls, so nothing is made of that.
+    fn is_extended_by(&self, record: &Contents) -> bool {
+        let is_mostly_default =
+            self.of_call.is_some_and(|field| matches!(FieldMapping::OPTIONS[field], "kind" | "answered"));
+        !is_mostly_default && record.members.iter().filter(|it| self.known.contains_key(&it.name)).count() >= self.width
+    }
+
     fn is_like(&self, member: &Member) -> bool {
         self.of_call.is_some_and(|field| member.is_like[field])
     }
@@ -252,8 +268,11 @@ impl NameWatch {
     }
 
     fn had_other_name(&self) -> bool {
-        let Early { count, common, schema, .. } = &self.early;
-        *count >= ENOUGH_CALLS && !self.knows(*schema) && common.iter().any(|name| !self.known.contains_key(name))
+        let Early { count, common, schema, has_member, .. } = &self.early;
+        *count >= ENOUGH_CALLS
+            && !has_member
+            && !self.knows(*schema)
+            && common.iter().any(|name| !self.known.contains_key(name))
     }
 }
 

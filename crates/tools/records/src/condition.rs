@@ -167,10 +167,7 @@ impl Literal {
         Ok(match self {
             Self::Text(own, None) if Moment::of(text).is_none() => Some(text.cmp(own)),
             _ if text.trim().is_empty() => None,
-            Self::Text(own, moment) => {
-                let moment = moment.or_else(|| own.parse::<SignedDuration>().ok().map(Moment::Length));
-                Some(Moment::order(Moment::of(text), moment, zone)?)
-            }
+            Self::Text(_, moment) => Some(Moment::order(Moment::of(text), *moment, zone)?),
             Self::Number(own) => {
                 let seconds = || match Moment::of(text)? {
                     Moment::Length(length) => Some(Number { whole: None, rounded: length.as_secs_f64() }),
@@ -277,7 +274,10 @@ impl Planner {
 fn literal(tree: &Expr) -> Option<Literal> {
     match tree {
         Expr::Value(value) => match &value.value {
-            Value::SingleQuotedString(text) => Some(Literal::Text(text.clone(), Moment::of(text))),
+            Value::SingleQuotedString(text) => {
+                let in_words = || text.parse::<SignedDuration>().ok().map(Moment::Length);
+                Some(Literal::Text(text.clone(), Moment::of(text).or_else(in_words)))
+            }
             Value::Boolean(is_true) => Some(Literal::Boolean(*is_true)),
             Value::Number(digits, _) => Number::of(digits).map(Literal::Number),
             _ => None,

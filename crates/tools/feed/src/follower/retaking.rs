@@ -6,7 +6,6 @@ use super::{Follower, Partitions, progress_of};
 use crate::Error;
 use crate::dead_letters::DeadLetters;
 use crate::inserts::Outcome;
-use crate::kafka::RETRY_PAUSE;
 use crate::progress::Progress;
 use crate::retake::{Retaken, Retaker, condition_of, other_rows};
 use crate::stretches::{Register, Segment, Stretches};
@@ -43,26 +42,25 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    /// Takes a batch from the start of a segment.
+    /// Takes a batch from the start of a segment. Returns false if that cannot be read yet.
     pub(super) async fn retake(
         &self,
         retaker: &mut Option<Retaker<'a>>,
         (partition, segment): (i32, Segment),
         dead_letters: &mut DeadLetters<'_>,
         partitions: &mut Partitions,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let retaker = match retaker {
             Some(retaker) => retaker,
             None => {
                 tracing::info!("--where has changed, so what the earlier conditions left out is read again");
-                retaker.insert(Retaker::new(self.feed, &self.ledger, self.topic_id).await?)
+                retaker.insert(Retaker::new(self.feed, self.topic_id)?)
             }
         };
         let mut batch = retaker.read(&self.ledger, &self.topic, partition, &segment).await?;
         let is_this_topics = batch.entries.is_empty() || self.is_of_this_topic(&retaker.probe.servers())?;
         if batch.offsets.is_empty() || !is_this_topics {
-            tokio::time::sleep(RETRY_PAUSE).await;
-            return Ok(());
+            return Ok(false);
         }
         let stretches = progress_of(partitions, partition).stretches.as_mut().expect("it has a segment");
         self.write_retaken(&mut batch, stretches, dead_letters).await?;
@@ -70,7 +68,7 @@ impl<'a> Follower<'a> {
         if next_segment(partitions).is_none() {
             tracing::info!("--where has been tried on all that was left out before, and that Kafka still has");
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The mark is logged in one record with the calls, so Kafka must have the letters first.

@@ -32,6 +32,11 @@ enum Schema {
 pub(crate) struct Schemas(BTreeMap<u32, Arc<Schema>>);
 
 impl Schemas {
+    /// Whether a record names a schema that the registry lacks, if only for now.
+    pub fn lack_that_of(&self, record: &[u8]) -> bool {
+        schema_id(record).and_then(|id| self.0.get(&id)).is_some_and(|schema| matches!(**schema, Schema::Unknown))
+    }
+
     /// A record as text. One that names none of these schemas stays as it is.
     pub fn text<'a>(&self, record: &'a [u8]) -> Result<Cow<'a, [u8]>, Flaw> {
         let Some((schema, body)) = unframe(record).and_then(|(id, body)| Some((self.0.get(&id)?, body))) else {

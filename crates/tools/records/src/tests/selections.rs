@@ -61,6 +61,8 @@ fn times_and_lengths_are_compared_as_such_however_they_are_spelt() {
         ("at <> '2026-05-14T08:15:20.5+00:00' OR at < '2026-05-14'", Ok(false)),
         ("local < '2026-05-14 11:00' AND day = '2026-05-14' AND clock BETWEEN '8:00' AND '10:00'", Ok(true)),
         ("length > 'PT45S' AND length < '2m' AND length = '00:01:30' AND length > 89.5", Ok(true)),
+        ("length = '90s' AND length NOT IN ('2m')", Ok(true)),
+        ("unix > '90s'", Err("unix")),
         ("at = 'never' OR note = '2026-05-14'", Ok(false)),
         ("at > 'yesterday'", Err("at")),
         ("at > '08:00:00'", Err("at")),

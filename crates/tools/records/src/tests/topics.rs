@@ -389,6 +389,19 @@ fn a_run_of_missed_calls_is_no_renaming() {
 }
 
 #[test]
+fn a_later_member_of_missed_calls_and_another_kinds_schema_are_no_renaming() {
+    let (calls, missed) = (json!({"secs": 60, "trunk": "T1"}), json!({"secs": null, "trunk": "T1", "busy": true}));
+    let (later, texts) = (json!({"secs": 60, "trunk": "T1", "busy": null}), json!({"secs": null, "letters": 160}));
+    for runs in [
+        vec![(Some(1), calls.clone(), 5), (Some(2), later, 5), (Some(2), missed, 300)],
+        vec![(Some(1), calls.clone(), 5), (Some(2), texts.clone(), 300)],
+        vec![(Some(2), texts, 150), (Some(1), calls, 300)],
+    ] {
+        assert_eq!(applied_of_last("secs", &runs), 300, "{runs:?}");
+    }
+}
+
+#[test]
 fn optional_fields_other_kinds_and_calls_left_open_seldom_hold_a_feed_and_never_stop_it() {
     let mut random = fastrand::Rng::with_seed(1);
     let record = |second| match random.u32(..100) {
