@@ -30,7 +30,7 @@ An importer that finds a file changed at the swap compares again, and stages aga
 
 - An interrupted replacement starts from its first row.
 - The index of all new rows is stored before any is claimed, so it must fit the token's budget of 2 GiB.
-- Nothing can hold a replay back as a writer is held back. So the gateway refuses a swap if the rows beyond the old file's might not fit the workers' memory. That is an estimate: as many rows on far more edges pass it.
+- Nothing can hold a replay back as a writer is held back. So the gateway refuses a swap if the new rows might not fit the workers' memory beside the old. Charging only the rows beyond the old file's number failed: a file that was read with the wrong `--dst` has as many rows on far fewer edges, and mending it left the workers out of memory. The price is that a nearly full cluster must undo first.
 - The new rows apply where they were staged. An expiry or a forget between that and the swap acts on them.
 
 ## The horizon of comparisons

@@ -131,8 +131,7 @@ async fn plan_replacement(
     } else if !are_staged {
         return conflict("not all rows of the new files have been staged under new sources; run the command again");
     }
-    let old_rows: u64 = planned.files.iter().map(|it| it.file.rows()).sum();
-    ensure_memory_for(cluster, new.files.values().map(KnownFile::rows).sum::<u64>().saturating_sub(old_rows))?;
+    ensure_memory_for(cluster, new.files.values().map(KnownFile::rows).sum())?;
     let CheckedFiles { files, spans, .. } = check_files(cluster, caller, new).await?;
     let planned = planned.replaced_by(based_on, files, spans);
     ensure_unstreamed(cluster, planned.change()).await?;
@@ -140,13 +139,14 @@ async fn plan_replacement(
 }
 
 /// A replay takes in all staged rows, and nothing can hold it back as a writer would be.
-fn ensure_memory_for(cluster: &Cluster, further_rows: u64) -> Result<(), Refusal> {
-    let Some((summary, _)) = cluster.memory().filter(|_| further_rows > 0) else { return Ok(()) };
-    let demand = Demand::of_inserts(further_rows).with_programs_of(&summary);
+/// The old rows earn no credit, since any number of them may have shared a few edges.
+fn ensure_memory_for(cluster: &Cluster, rows: u64) -> Result<(), Refusal> {
+    let Some((summary, _)) = cluster.memory().filter(|_| rows > 0) else { return Ok(()) };
+    let demand = Demand::of_inserts(rows).with_programs_of(&summary);
     let bytes = demand.bytes_each(summary.workers.len() as u64);
     if summary.is_memory_full || demand.room_in(&summary).is_some_and(|room| bytes > room) {
         let detail = format!(
-            "the new files have {further_rows} more rows than the old, and the workers' memory may have no room for those \
+            "the new files have {rows} rows, and the workers' memory may have no room for those \
              (memory_limit). Add workers, or undo the old files first and then import the new ones"
         );
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));

@@ -467,3 +467,15 @@ async fn any_history_of_imports_replacements_undos_streams_and_kills_leaves_the_
         follow_the_model(seed).await;
     }
 }
+
+#[tokio::test]
+async fn as_many_rows_on_far_more_edges_do_not_take_a_worker_past_its_memory() {
+    const ROWS: u64 = 1_500_000;
+    let cluster = start(&[&REPLAY[..], &["--memory-limit=128MiB", "--threads=1"]].concat()).await;
+    let calling = |callees: u64| Vec::from_iter((0..ROWS).map(|row| (row % 100, 1_000 + row % callees, START)));
+    let few = calling(7);
+    import(&cluster, "cdr", &few, &[]).unwrap();
+    let refusal = import(&cluster, "cdr", &calling(ROWS), &["--replaces=cdr"]).unwrap_err();
+    assert!(refusal.contains("memory_limit"), "{refusal}");
+    assert_graph(&cluster, &[&few]).await;
+}
