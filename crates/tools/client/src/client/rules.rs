@@ -1,10 +1,14 @@
 //! The rules that a cluster keeps.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Conditions, Rule, RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standings, Wanted};
+use tidewater_api::{
+    Conditions, ORDERS_REVISION_HEADER, Rule, RuleCheck, RuleCreation, RuleName, Rules, Stamped, Standings, Wanted,
+};
 use tidewater_model::VertexId;
 
 use super::Client;
@@ -50,17 +54,27 @@ impl Client {
             let Rules { rules, orders_revision } = self.listing_of_rules().await?;
             Ok::<_, Error>((rules.into_iter().find(|it| it.name == name).map(|it| it.conditions), orders_revision))
         };
-        let (seen, mut revision) = read().await?;
+        let ((seen, mut revision), body) = (read().await?, &serde_json::to_vec(order).expect("it is plain data"));
+        let mut may_be_done = false;
         loop {
-            let session = revision.map_or_else(|| self.session.clone(), |it| self.session.at_orders_revision(it));
-            let mut problem = match session.post_json(path, order, ANSWER_LIMIT).await {
+            let attempts = &AtomicU64::new(0);
+            let posting = self.session.persist(ANSWER_LIMIT, |gateway| async move {
+                attempts.fetch_add(1, Ordering::Relaxed);
+                let request = gateway.request(Method::POST, path).header(CONTENT_TYPE, "application/json");
+                let request =
+                    revision.into_iter().fold(request, |it, revision| it.header(ORDERS_REVISION_HEADER, revision));
+                gateway.fetch(request.body(body.clone())).await
+            });
+            let mut problem = match posting.await {
                 Err(Error::Refused(problem)) if problem.status == 412 => problem,
                 outcome => return outcome,
             };
+            // If an attempt may have applied, a rule that is as it was seen may have been put back.
+            may_be_done |= attempts.load(Ordering::Relaxed) > 1;
             let found;
             (found, revision) = read().await?;
-            if found != seen && found != wanted {
-                problem.detail = format!("somebody else has changed the rule {name} meanwhile; look at it again");
+            if found != wanted && (found != seen || may_be_done) {
+                problem.detail = format!("somebody else may have changed the rule {name} meanwhile; look at it again");
                 return Err(Error::Refused(problem));
             }
         }
