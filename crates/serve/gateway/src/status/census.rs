@@ -83,6 +83,11 @@ impl Census {
     }
 }
 
+/// A subscriber without a score, whose cell has the least of all values, is in the lowest band.
+fn band_of(score: i128, score_max: i128) -> usize {
+    (score.max(0) * BANDS as i128 / score_max.max(1)).min(BANDS as i128 - 1) as usize
+}
+
 /// `None` if no program gives scores.
 async fn count(cluster: &Cluster, scorers: &Scorers, numbering: Numbering) -> Result<Option<Count>, Refusal> {
     let pin = cluster.read(Wanted::LATEST, |reader, wanted| reader.pin(wanted)).await?;
@@ -96,8 +101,7 @@ async fn count(cluster: &Cluster, scorers: &Scorers, numbering: Numbering) -> Re
     let plan = Plan::of(&sql, &pin, &Naming { numbering, ..Naming::default() }, &memory).await?;
     let mut bands = [0; BANDS];
     for row in tidewater_query::answer(&plan, &pin, &memory).await?.cells.chunks(2) {
-        bands[(row[0] * BANDS as i128 / i128::from(names.score_max.max(1))).min(BANDS as i128 - 1) as usize] +=
-            row[1] as u64;
+        bands[band_of(row[0], names.score_max.into())] += row[1] as u64;
     }
     let alerts = match bands[BANDS / 2..].iter().sum() {
         limit @ ..=ALERTS_MAX => {
@@ -116,6 +120,11 @@ mod tests {
     use prometheus_client::encoding::text::encode_registry;
 
     use super::*;
+
+    #[test]
+    fn every_score_has_a_band_and_so_has_none() {
+        assert_eq!([i128::MIN, 0, 99, 100, 999, 1_000].map(|score| band_of(score, 1_000)), [0, 0, 0, 1, 9, 9]);
+    }
 
     #[test]
     fn only_alerts_that_the_last_count_lacked_are_new_and_a_failed_count_shows_nothing() {
