@@ -10,7 +10,7 @@ use crate::{acceptance, parallel};
 
 const FOLDER: &str = "testing/open-bugs";
 const ENVIRONMENT: &str = "target/open-bugs-venv";
-const KNOWN_ISSUES: &str = "docs/known-issues.md";
+const KNOWN_ISSUES: &str = "README.md";
 /// A script with this line may pass, or fail to set its scene, by luck.
 const TIMED: &str = "# Its outcome depends on timing.";
 /// A script with this line takes minutes, depends on chance, or needs a program that is not installed for the tests.
@@ -28,10 +28,10 @@ fn scripts(shell: &Shell) -> Result<Vec<String>> {
     Ok(paths.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect())
 }
 
-/// Checks that the page of known issues links to every script.
+/// Checks that the list of known issues links to every script.
 pub fn check(shell: &Shell) -> Result<()> {
     let (page, mut unlisted) = (shell.read_file(KNOWN_ISSUES)?, scripts(shell)?);
-    unlisted.retain(|name| !page.contains(&format!("(../{FOLDER}/{name})")));
+    unlisted.retain(|name| !page.contains(&format!("({FOLDER}/{name})")));
     ensure!(unlisted.is_empty(), "{KNOWN_ISSUES} lacks: {}", unlisted.join(", "));
     Ok(())
 }
