@@ -78,6 +78,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 
 | Entry | What it is about | Status |
 |---|---|---|
+| [two-histories](two-histories.md) | Why disks that went back elect no leader, and what a rebuild chooses | |
 | [replicated-log](replicated-log.md) | Five voters on raft-rs in the place of Kafka: the rules for old and empty disks, their simulation, and 48 old bugs | |
 | [hosting-the-log](hosting-the-log.md) | Seats in the coordinators, founding, converting the old logs, compression, and the whole cluster on the new log | |
 | [rounds-of-the-log](rounds-of-the-log.md) | Why appends were slow between machines, and taking records in rounds | |
@@ -106,6 +107,8 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 
 | Entry | What it is about | Status |
 |---|---|---|
+| [stray-dates](stray-dates.md) | What keeps one wrong date from ending a replay | |
+| [stream-time-from-the-log](stream-time-from-the-log.md) | Dating forgets and late calls by the log, and not by a superstep | |
 | [until](until.md) | Why an operator says where the window ends, and other dates are refused | |
 | [until-on-trial](until-on-trial.md) | An attempt to break that rule with races, upgrades and its own advice | |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age | Partly superseded by [until](until.md) |
@@ -151,6 +154,7 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 
 | Entry | What it is about | Status |
 |---|---|---|
+| [replacing-a-file](replacing-a-file.md) | Staging new rows, and swapping files with one record | |
 | [files-and-imports](files-and-imports.md) | One reader of call records, knowing a file by its rows, and declaring an import | |
 | [numbers-and-saved-files](numbers-and-saved-files.md) | Digits with two readings, numbers that are no Unix times, and files as people save them | |
 | [silent-misreadings](silent-misreadings.md) | Rows that were misread without a word | |
@@ -167,6 +171,8 @@ A hash names a commit on `main`: `git show HASH` has the change, and its parent 
 
 | Entry | What it is about | Status |
 |---|---|---|
+| [closing-on-proof](closing-on-proof.md) | Opening an alert for every match, and closing one only on proof | |
+| [taking-what-was-left-out](taking-what-was-left-out.md) | How a changed `--where` takes the calls that earlier conditions left out | |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore | |
 | [feed-marks-with-their-calls](feed-marks-with-their-calls.md) | Why each batch closes its own offsets, a letter states its id, and no feed compares calls with rows | |
 | [feeds-judged-like-files](feeds-judged-like-files.md) | How a feed finds a misspelt field or a wrong unit before it applies a call, and several calls in one record | |

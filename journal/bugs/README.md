@@ -3,7 +3,7 @@
 One file for each bug, or for several with one cause: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 A name such as `stray_quote_drops_rows` is that of the script which first showed the bug. The scripts of those that are still open are in [testing/open-bugs](../../testing/open-bugs/README.md).
 
-[The known issues](../../docs/known-issues.md) are the one list of what is open.
+[The known issues](../../README.md#known-issues) are the one list of what is open.
 
 - [Alerts](#alerts)
 - [Backups, restores and rebuilds](#backups-restores-and-rebuilds)
@@ -39,6 +39,20 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
 - [One reader's long rule holds up everyone's alerts](long-rule-holds-up-all-alerts.md)
 - [With replicas, a repeated alert had another superstep](repeated-alert-has-another-superstep.md)
+- [A changed threshold left its open alerts behind](changed-threshold-orphans-alerts.md)
+- [A daily file passed rules on `recent` without a warning](daily-file-passes-rules-unseen.md)
+- [A second burst got no alert after a feed's downtime](downtime-hides-an-until.md)
+- [A feed read its rule in three ways](feed-reads-a-rule-in-three-ways.md)
+- [A change of a rule that arrived late undid a later one](late-change-of-a-rule-undoes-a-later-one.md)
+- [An old mark closed a new alert, and a new flag closed none](marks-of-unknown-age.md)
+- [A match that outlasted a gap got no alert](match-that-outlasts-a-gap.md)
+- [After an outage no alert closed for ten times as long](outage-stops-reviews.md)
+- [After a restore, a match had neither a flag nor an alert](restore-leaves-a-match-without-an-alert.md)
+- [A rule that could never hold was stored](rule-that-can-never-hold.md)
+- [A caller closed its own alert by sending texts](texts-at-a-cap-close-an-alert.md)
+- [`threshold` counted an open alert again at each rise](threshold-counts-open-alerts-again.md)
+- [An undo during a feed's downtime closed the wrong alerts](undo-in-a-feeds-downtime.md)
+- [A webhook's `Retry-After` was ignored](webhook-ignores-retry-after.md)
 
 ## Backups, restores and rebuilds
 
@@ -79,6 +93,11 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A restored folder never started again if `up --restore` was repeated after a rebuild](up-as-before-after-a-rebuild-never-starts-again.md)
 - [After a rebuild, `up` forgot its window](up-forgets-its-window-after-a-rebuild.md)
 - [`up --log kafka` still refused to start after a rebuild](up-refuses-to-start-after-a-rebuild.md)
+- [`backup --overwrite` deleted the last copy of an index](overwrite-drops-the-only-indexes.md)
+- [A rebuild passed over the only whole copy](rebuild-passes-over-the-only-whole-voter.md)
+- [A repeated restore brought back rules that had been dropped or replaced](repeated-restore-brings-back-dropped-rules.md)
+- [A restore on several machines served another model](restore-changes-the-model.md)
+- [Trimmed logs that went back could not be rebuilt, and a rebuild forgot what it had lost](trimmed-logs-that-went-back-cannot-be-rebuilt.md)
 
 ## Checkpoints and the store
 
@@ -147,6 +166,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
 - [A steady replay stalled after an upgrade](steady-replay-stalls-after-an-upgrade.md)
 - [A trial call made a whole replay count for nothing](trial-call-voids-a-replay.md)
+- [One row of today shut a history out for good](one-row-shuts-history-out.md)
+- [Punctual calls were too late for rules after an undo](punctual-calls-too-late-after-an-undo.md)
+- [One wrongly dated call ended a replay](stray-call-ends-a-replay.md)
+- [An undone file left a replay without its guard](undone-file-ended-the-guard-of-a-replay.md)
 
 ## Feeds from Kafka
 
@@ -195,6 +218,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed that might not read its topic's settings still passed over calls that compaction had removed](withheld-policy-hides-compaction.md)
 - [A write that was on its way as a topic's first feed started could take its ids](write-on-its-way-takes-a-new-feeds-ids.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
+- [A feed misread records of several lines, new headers, and times under other names](feed-misreads-lines-headers-and-times.md)
+- [A feed took a null for a value, and a missed call for a renaming](null-passes-for-a-value.md)
+- [A feed read records by another schema, hashed undecoded bytes, and refused sound schemas](schemas-are-misread-or-refused.md)
+- [`--where` dropped calls for good](where-drops-calls-for-good.md)
 
 ## Files and imports
 
@@ -267,6 +294,22 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Two versions of a file that were imported at the same moment counted twice](two-versions-of-a-file-count-twice.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
 - [In SQL, a number with a plus and no quotes was not read as routes read it](unquoted-plus-names-another-number.md)
+- [Calls were skipped for a half-imported file](calls-skipped-for-a-half-imported-file.md)
+- [Times without seconds ended a span early](coarse-times-end-a-span-early.md)
+- [A date in its own column was misread without its leading zero](date-column-loses-its-zero.md)
+- [A Delta table's renamed columns were misread, and a frame's calls were dated now](delta-columns-and-unnamed-times.md)
+- [An export came back with a stranger's number](export-comes-back-as-a-stranger.md)
+- [Rows that an undo had lost passed for imported](lost-rows-pass-for-imported.md)
+- [Overlaps counted twice after a wrong date](overlaps-count-twice-after-a-wrong-date.md)
+- [A name with quotation marks was another cell in CSV](quoted-cell-is-another-cell.md)
+- [A replacement that was run again deleted a newer file](repeated-replace-deletes-a-newer-file.md)
+- [A replacement with other options did nothing](replace-keeps-calls-that-counted-twice.md)
+- [A replacement took the file of another folder](replace-takes-the-file-of-another-folder.md)
+- [A replacement left neither file](replacement-leaves-neither-file.md)
+- [Replacing an appended file deleted the day before](replacing-an-appended-file-deletes-the-day-before.md)
+- [One changed field in a thousand went unnoticed](same-calls-misses-a-changed-field.md)
+- [Giving an undo up dropped acknowledged calls](skip-of-an-undo-drops-acknowledged-calls.md)
+- [A row that was left out widened its file's span](stray-row-widens-a-span.md)
 
 ## Python and the console
 
@@ -284,6 +327,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The Python client never got the answer to a query of over 15 s](python-gives-up-a-long-query.md)
 - [`tidewater.tables` raised for several lists in answers](python-tables-refuse-lists.md)
 - [Writes took German mobiles that had lost their zero](python-takes-mobiles-without-their-zero.md)
+- [The console acted on things that the analyst had not seen](console-acts-on-what-the-analyst-did-not-see.md)
+- [`review --verdicts` reported flags that it had not saved](review-reports-verdicts-that-it-did-not-save.md)
 
 ## Reads, SQL, snapshots and cases
 
@@ -319,6 +364,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`verify` passed while reads gave wrong results](verify-passes-wrong-results.md)
 - [`verify` said "exact" after lost writes were given up](verify-says-exact-after-a-skipped-loss.md)
 - [`verify` took a program's convergence for a change of programs](verify-takes-convergence-for-a-change.md)
+- [A caller could have its screening refused, and so be let through](caller-evades-its-screening.md)
+- [The same digits named one subscriber, and then another](digits-change-their-subscriber.md)
+- [`history` ended with the score of an undone file](history-ends-with-an-undone-file.md)
+- [`substr(dst, 1, 3) <> '+44'` counted every call as foreign](substr-matches-no-dialled-prefix.md)
 
 ## Scores and programs
 
@@ -344,6 +393,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Training learned nothing from cleared numbers, and took the credit for them](training-ignores-cleared-numbers.md)
 - [The report of `train` showed a skill that the model did not have](trial-sees-its-honest-groups.md)
 - [An upgrade replaced a promoted model](upgrade-drops-a-promoted-model.md)
+- [An imported LightGBM tree could count two leaves](lightgbm-wider-later-split-is-misread.md)
+- [After a promotion, `up --model` went on serving the promoted model](up-ignores-the-model-that-it-is-given.md)
+- [The count of scores overflowed on a number without a score](census-overflows-on-an-unscored-number.md)
 
 ## Security, the audit file and budgets
 
@@ -379,6 +431,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`up` started a cluster that admitted everyone, though tokens had been asked for](up-drops-its-security.md)
 - [TLS greetings that waited for their turn could take gigabytes of a gateway's memory](waiting-greetings-fill-a-gateway.md)
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
+- [A store or an audit disk that hung stopped a gateway's writes](hung-disk-stops-a-gateways-writes.md)
+- [Ids were closed without a line in the audit file](ids-are-closed-while-the-audit-file-fails.md)
 
 ## Tests and benchmarks
 
@@ -438,6 +492,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A worker that reached no log hung any recovery in which it had to fall back](worker-without-logs-hangs-a-recovery.md)
 - [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
 - [A write that was under a second old vanished unnoticed if the update log went back](young-write-vanishes.md)
+- [Four faults came with keeping a log's histories apart](faults-of-keeping-histories-apart.md)
+- [A folder was converted on the word of one witness](folder-conversion-asks-one-witness.md)
+- [A late voter hid logs that had gone back](late-voter-hides-logs-that-went-back.md)
+- [Old or stale disks shut out the ones that had every write](old-disks-shut-out-newer-ones.md)
+- [One cut link to the log's leader stopped all writes, or all supersteps](one-cut-link-to-the-logs-leader-stops-the-cluster.md)
+- [One wrong request, or one disk of another history, trimmed every copy](one-request-trims-every-copy.md)
 
 ## The log, when it was on Kafka or had witnesses
 
@@ -575,6 +635,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)
 - [A write that was under a second old vanished unnoticed if the update log went back](young-write-vanishes.md)
 - [One stray row of a file ended a replay](stray-row-ends-a-replay.md)
+- [A replacement took a worker past its memory limit](replacement-passes-the-memory-limit.md)
+- [Workers that were starved along with their coordinator were given up](starved-workers-are-given-up.md)
+- [The wrong figures decided what fits in memory](wrong-figures-decide-what-fits-in-memory.md)
 
 ## Writes and their ids
 
@@ -601,3 +664,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A stray quotation mark lost the rest of an acknowledged batch](stray-quote-loses-an-acknowledged-batch.md)
 - [A thawed gateway carried out an old handover, and undid a later one](thawed-gateway-undoes-a-handover.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
+- [Calls were left out, and no answer said so](calls-left-out-uncounted.md)
+- [`forget --before` dropped the new owner's calls, or kept the old owner's](forget-before-was-not-exact.md)
+- [A forget in a replay had the wrong date](forget-dated-by-a-superstep.md)
+- [A forget hid calls without fields from a query's doubts](forget-hid-calls-without-fields.md)
+- [Forgetting a number hid its callers from every rule](forget-hid-the-callers.md)
+- [Beyond 100,000 forgotten numbers, late calls counted again](forgotten-numbers-let-go.md)
+- [A replacement brought a forgotten number's calls back](replacement-brought-a-forgotten-number-back.md)

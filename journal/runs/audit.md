@@ -18,7 +18,7 @@ Neither can cut the power, and the runs have graphs of some thousands of subscri
 ## The verdicts
 
 Of the 90 promises, 64 held and 26 are broken. Each verdict names the commit that it is for. Two more runs and the scenes held on `1d0cecd` too, and nothing was run on any later commit.
-A promise that an open [known issue](../../docs/known-issues.md) breaks is marked as broken, however rare its fault.
+A promise that an open [known issue](../../README.md#known-issues) breaks is marked as broken, however rare its fault.
 
 | On `2f9d59b` | |
 |---|---|

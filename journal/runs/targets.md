@@ -52,8 +52,8 @@ Unless they name `8c285ae`, the figures under Faults, Sick nodes, Placement and 
 
 | Target | | |
 |---|---|---|
-| Every promise that the documents make | Missed | [The independent check](../../docs/audit.md) has a verdict on each, and the README lists the [known issues](../../docs/known-issues.md) |
-| The five promises under kills, freezes, partitions and lost disks, on real Kafka | Missed | The [known issues](../../docs/known-issues.md) include lost data and stops under such faults. What [the checker](checker.md) and [the black-box test](../../testing/blackbox/README.md) found is mended |
+| Every promise that the documents make | Missed | [The independent check](../../docs/audit.md) has a verdict on each, and the README lists the [known issues](../../README.md#known-issues) |
+| The five promises under kills, freezes, partitions and lost disks, on real Kafka | Missed | The [known issues](../../README.md#known-issues) include lost data and stops under such faults. What [the checker](checker.md) and [the black-box test](../../testing/blackbox/README.md) found is mended |
 | The same on separate machines, with power cuts and destroyed machines | Was met | 6 machines and 100 faults at `6271ca2`, and 11 machines before that, on a small graph |
 | 100,000 simulated storms | Was met, but for two false alarms | Over four early commits, and 7,500 more after the work on speed. The alarm has been mended. Since then only the tests' own seeds have run |
 | Planted bugs are caught | Not run whole | Each was caught when it was last tried, but `cargo xtask mutants` has not been run whole since the latest fixes. The early acknowledgement is planted in the simulator's own gateway |

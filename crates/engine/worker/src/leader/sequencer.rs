@@ -121,6 +121,7 @@ pub struct Sequencer {
 }
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
+/// The upload appends the checkpoint's ranks to this, so a further field must follow those.
 #[derive(Serialize, Deserialize)]
 struct Stored(
     #[serde(with = "Sequencer")] Sequencer,
