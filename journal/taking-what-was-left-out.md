@@ -28,7 +28,8 @@ The cluster stores only sets of ids for a feed, so a condition is kept as seven 
 - **No condition is not the widest condition.** A feed that is started once without the option would double a week of calls. It takes nothing back, and says so.
 
 A tester then broke two more things. A schema that the registry lacked during the second look made its records count as taken, so that look now waits, beside the live calls. And letters in an earlier `--dead-letters` were not seen, so that name is kept with the condition.
-Two losses are left. A frozen feed's write that lands after its successor has begun, under another condition, uses up ids in the successor's stretch. And a condition that changes together with `--each` takes nothing, since the rows have other numbers.
+A condition that changed together with `--each` took nothing, since the rows had other numbers. Now the first condition that takes any row of a record decides what its rows are.
+One loss is left. A frozen feed's write that lands after its successor has begun, under another condition, uses up ids in the successor's stretch. Both stretches then hold those offsets, and nothing records whose write came first, so a second look could as well double them.
 
 ## Costs and limits
 

@@ -192,16 +192,23 @@ impl<'a> Retaker<'a> {
         }
         let text = schemas.text(record.payload()?).ok()?;
         let first = &self.earlier[&segment.first];
-        let mut open = Some(first.rows(record, &text).left_out).filter(|it| !it.is_empty())?;
-        // A feed with other columns is for a producer that has changed, and would misread the earlier records.
-        let taken_by = |sieve: &Sieve| match sieve.selector.has_columns_of(&first.selector) {
-            true => sieve.rows(record, &text).selected,
-            false => BTreeSet::new(),
-        };
-        for key in &segment.later {
-            open = &open - &taken_by(&self.earlier[key]);
+        let Rows { selected, left_out } = first.rows(record, &text);
+        let mut open = Some(left_out).filter(|it| !it.is_empty())?;
+        // Each array numbers the rows in its own way, so the first condition to take any decides what the rows are.
+        let mut first_taker = (!selected.is_empty()).then_some(&first.selector);
+        let mut wanted = BTreeSet::new();
+        for sieve @ Sieve { selector, .. } in segment.later.iter().map(|key| &self.earlier[key]).chain([&self.own]) {
+            open = &open - &std::mem::take(&mut wanted);
+            // A feed with other columns is for a producer that has changed, and would misread the earlier records.
+            if !selector.has_columns_of(&first.selector) || first_taker.is_some_and(|it| !it.has_array_of(selector)) {
+                continue;
+            }
+            let Rows { selected, left_out } = sieve.rows(record, &text);
+            if first_taker.is_none() && !selected.is_empty() {
+                (first_taker, open) = (Some(selector), &selected | &left_out);
+            }
+            wanted = &open & &selected;
         }
-        let wanted = &open & &taken_by(&self.own);
         (!wanted.is_empty()).then_some((open, wanted))
     }
 }

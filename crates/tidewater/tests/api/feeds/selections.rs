@@ -10,7 +10,7 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_finds_the_calls_in_a_topic_or_stops() {
     let kafka = Kafka::start();
-    in_parallel(0..9, async |scene| match scene {
+    in_parallel(0..10, async |scene| match scene {
         0 => avro_stops_a_feed_until_it_is_given_the_registry(&kafka).await,
         1 => what_a_condition_leaves_out_leaves_no_gap(&kafka).await,
         2 => letters_after_calls_stop_a_feed_only_if_no_call_follows(&kafka).await,
@@ -19,6 +19,7 @@ async fn a_feed_finds_the_calls_in_a_topic_or_stops() {
         5 => a_field_that_has_moved_is_never_dropped(&kafka).await,
         6 => a_header_in_another_order_stops_a_feed(&kafka).await,
         7 => a_restart_does_not_pass_a_renamed_weight(&kafka).await,
+        8 => a_record_that_was_left_out_whole_is_taken_by_any_array(&kafka).await,
         _ => recovering_by_one_condition_leaves_the_other_rows_open(&kafka).await,
     });
 }
@@ -144,6 +145,29 @@ async fn a_corrected_condition_takes_what_was_left_out(kafka: &Kafka) {
     assert!(edges(&cluster).await.iter().map(|edge| (edge[0], edge[2])).eq(expected.into_iter().map(|src| (src, 1))));
     let gaps = gaps(&cluster).await;
     assert!(gaps < 10, "only the stretches that a look has passed over are gaps, and there are {gaps}");
+}
+
+async fn a_record_that_was_left_out_whole_is_taken_by_any_array(kafka: &Kafka) {
+    kafka.create("nested", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let calls = [2, 3, 4].map(|src| json!({"src": src, "dst": 0, "kind": src}));
+    // The second is a call too, if it is read without its array.
+    kafka
+        .send_to("nested", 0, [typed(1, "A"), json!({"type": "B", "src": 9, "dst": 0, "calls": calls}).to_string()])
+        .await;
+    let each = "--each calls --src calls.src --dst calls.dst";
+    let runs = [
+        ("type='A'".into(), 1),
+        (format!("type='B'AND(calls.kind<4) {each}"), 3),
+        ("type='B'".into(), 3),
+        (format!("type='B' {each}"), 4),
+    ];
+    for (run, (options, total)) in runs.into_iter().enumerate() {
+        let feed = kafka.feed(&cluster, &format!("calls --topic nested --group nested-{run} --where {options}"));
+        wait_for("the second look", || (run == 0 || feed.output().contains("tried on all")).then_some(()));
+        assert_each_once(&cluster, total).await;
+        eventually("all to be read", async || closed_below(&cluster, "kafka:nested:0:read").await == Some(2)).await;
+    }
 }
 
 async fn letters_and_a_corrected_condition_take_each_row_once(kafka: &Kafka) {

@@ -60,6 +60,11 @@ impl Selector {
         self.0.columns() == other.0.columns()
     }
 
+    /// Whether both take a record's rows from the same array, or from none.
+    pub fn has_array_of(&self, other: &Self) -> bool {
+        self.0.selection.array == other.0.selection.array
+    }
+
     /// The rows of a record, numbered as for [`Decoder::contents_among`].
     pub fn rows(&self, record: &[u8]) -> Rows {
         let mut rows = Rows::default();
